@@ -90,7 +90,7 @@ def test_by_default_no_command_and_no_indexer_changes_the_table(tmp_path, kind):
         run("doctor", NAME, check=False)
         run("index", "create", NAME, *FRAME_INDEX, "--wait")
         service.catch_up(table)
-        page = {"limit": 10, "order_by": [{"column": "frame_id"}]}
+        page = {"limit": 10, "order_by": "frame_id"}
         cursor = service.search(table, **page)["next_cursor"]
         assert table.refresh().metadata_location == written[0]
 
@@ -164,7 +164,8 @@ def test_off_makes_one_commit_that_moves_and_frees_nothing(lake, is_rest):
 
 
 def test_a_running_indexer_puts_back_nothing_that_off_has_removed(lake):
-    table, service = lake.create_table(NAME, frames(0, 10)), Service(lake, nodes=1, **BRISK)
+    table, service = lake.create_table(NAME, frames(0, 10)), Service(lake, 1, 0, **BRISK)
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
     service.index(table, *FRAME_INDEX, "--commits")
     writer.append(table, frames(10, 10))
     commits(lake, "off")
@@ -285,8 +286,7 @@ def test_it_holds_at_a_second_address_once_that_is_bound(lake):
 
 def test_a_lost_state_costs_no_rebuild_without_commits(lake):
     table = lake.create_table(NAME, frames(0, 100))
-    settings = {"nodes": 1, "AWS_ACCESS_KEY_ID": "indexer"} | BRISK
-    with Service(lake, **settings) as service:
+    with Service(lake, nodes=1, **BRISK) as service:
         service.index(table, *FRAME_INDEX)
         head = writer.append(table, frames(100, 100))
         folder = index_folder(lake, table)
@@ -300,7 +300,8 @@ def test_a_lost_state_costs_no_rebuild_without_commits(lake):
         )
     (folder / "state.json").unlink()
     with nothing_rebuilt(lake):
-        service = Service(lake, **settings)
+        service = Service(lake, nodes=1, indexers=0)
+        service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
         service.catch_up(table)
         eventually((folder / "state.json").exists)
         assert service.search(table, count=True, limit=0)["count"] == 200

@@ -293,12 +293,12 @@ def test_a_table_that_deletes_its_metadata_files_gets_no_commit_without_consent(
     start_indexer(service)
     commit(service, table)
     await_a_look(lake)
-    assert "--allow-commits" in lake.lakepin("keep", TABLE, "other", check=False).stderr
-    assert "--allow-commits" in lake.lakepin("doctor", TABLE, check=False).stdout
+    assert "index commits" in lake.lakepin("keep", TABLE, "other", check=False).stderr
+    assert "index commits" in lake.lakepin("doctor", TABLE, check=False).stdout
     service.restart_node(0)
     assert head_and_paper(service) == [2, 1]
     assert (table.refresh().properties, table.refs().keys()) == before
-    lake.lakepin("index", "bind", TABLE, "--allow-commits")
+    lake.lakepin("index", "commits", TABLE, "on")
     lake.lakepin("keep", TABLE, "other")
     await_record(lake, table)
 

@@ -99,7 +99,7 @@ def test_kept_tags_of_an_idle_rest_table_get_their_age_with_the_consent(tmp_path
             await_a_look(lake)
             assert table.refresh().metadata_location == idle
             assert table.io.new_input(written).exists()
-            lake.lakepin("index", "bind", TABLE, "--allow-commits")
+            lake.lakepin("index", "commits", TABLE, "on")
             assert table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1
 
 

@@ -27,12 +27,11 @@ def restore(lake, archive):
 
 
 def choose_commits(lake, name, *flags):
-    """Commits go on if the lake has them. They cannot at an address that is not bound."""
-    for choice in ["on"] * lake.commits + ["off"]:
-        done = lake.lakepin("index", "commits", name, choice, *flags, check=False)
-        if not any(it in done.stderr for it in ["lakepin index bind", "has no index"]):
-            assert done.returncode == 0, done.stderr
-            return
+    """Commits go on if the lake has them."""
+    choice = "on" if lake.commits else "off"
+    done = lake.lakepin("index", "commits", name, choice, *flags, check=False)
+    # Some archives have tables without an index of their own.
+    assert done.returncode == 0 or "no index" in done.stderr or "index bind" in done.stderr, done
 
 
 def save(lake, table, path, with_history=False):

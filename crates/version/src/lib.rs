@@ -23,9 +23,7 @@ mod witness;
 
 pub use commands::alter::{alter, alter_with};
 pub use commands::bind::{BindOptions, bind};
-pub use commands::choosing::{
-    Chosen, CommitChoice, choose_commits, finish_choice, require_no_ageing_guard,
-};
+pub use commands::choosing::{Chosen, CommitChoice, choose_commits, finish_choice};
 pub use commands::create::{CreateOptions, create, create_with};
 pub use commands::dropping::{DropOptions, Dropped, drop_index};
 pub use commands::keep::{keep, release, require_keepable};

@@ -31,7 +31,13 @@ pub struct Args {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
-    let table = catalog.load(&args.table).await?;
+    let mut table = catalog.load(&args.table).await?;
+    if args.name.is_some()
+        && let Standing::Owns(index) = Index::find(&catalog, table.clone()).await?
+        && lakepin_version::finish_choice(&catalog, &index).await?
+    {
+        table = catalog.load(&args.table).await?;
+    }
     match args.name {
         None => list(&catalog, &table).await,
         Some(name) if args.release => {

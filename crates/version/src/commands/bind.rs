@@ -6,11 +6,12 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
+use crate::commands::choosing::finish_choice;
 use crate::commands::inheriting::inheritance;
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::{Standing, indexes_of, indexes_within};
+use crate::index::find::{Standing, indexes_of, indexes_within, load_as_listed};
 use crate::index::past::last_stamp;
 use crate::metadata::locations::homes_of;
 use crate::rules::lookup::is_at_home;
@@ -109,7 +110,11 @@ pub async fn bind(
             chosen.id
         )));
     }
-    Ok(chosen)
+    match Box::pin(finish_choice(catalog, &Index::load(catalog, name).await?)).await {
+        // An indexer does that once the earlier ones have stopped.
+        Ok(_) | Err(Error::InUse(_)) => Ok(chosen),
+        Err(error) => Err(error),
+    }
 }
 
 /// The indexes to choose from. The registries of other addresses are read only if the index that was
@@ -195,11 +200,4 @@ fn describe(index: &Registration) -> String {
         None => "bound to no table".to_owned(),
     };
     format!("{}, created in {} and {state}", index.id, index.created_in)
-}
-
-/// The table under the name by which indexers will find it.
-pub(crate) async fn load_as_listed(catalog: &Catalog, name: &TableName) -> Result<Table> {
-    let table = catalog.load(name).await?;
-    let listed = catalog.listed_name(&table.name).await;
-    Ok(if listed == table.name { table } else { catalog.load(&listed).await? })
 }

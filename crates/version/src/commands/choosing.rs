@@ -1,24 +1,18 @@
 //! Turns commits on or off.
-//!
-//! Nothing can be decided in the registry of an index that is yet to be upgraded, since an earlier release's
-//! indexers may be working on it. The choice then waits in a file of its own, until the upgrade.
 
-use lakepin_lake::{Catalog, Error as LakeError, FileLook, Table, TableName};
-use serde::{Deserialize, Serialize};
+use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
-use crate::commands::bind::load_as_listed;
-use crate::commands::deciding::require_right;
+use crate::commands::rights::require_right;
 use crate::commands::stamping::{
     Parting, attach, has_traces, ordered, prepare, reloaded, remove_last_guard, strip,
 };
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::{Standing, indexes_of};
+use crate::index::find::{Standing, indexes_of, load_as_listed};
 use crate::metadata::gaps::SAFE_REMOVAL;
-use crate::metadata::tags::{ageing_guard, has_two_endless_tags, last_guard};
+use crate::metadata::tags::{has_two_endless_tags, last_guard};
 use crate::rules::properties;
 use crate::stored::consent::Consent;
-use crate::stored::encoding::json;
 use crate::stored::registry::Registration;
 use crate::witness::{require_last_seen, require_same_catalog};
 
@@ -40,13 +34,8 @@ pub enum Chosen {
     Now,
     /// Once the index is upgraded.
     AtTheUpgrade,
-    /// Never, since the address is not bound. But the guard in this catalog is now a last one.
-    Unbound,
-}
-
-#[derive(Serialize, Deserialize)]
-struct WaitingChoice {
-    consent: Consent,
+    /// Once the address is bound, too.
+    AtTheBind,
 }
 
 /// Gives or withdraws the consent to commits. To withdraw it takes one last commit, if the table has
@@ -79,10 +68,14 @@ pub async fn choose_commits(
 
 async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> Result<Chosen> {
     let (table, consent) = (&index.table, Consent::of(choice.commits, &index.table));
-    if !choice.commits && !index.is_bound() && index.awaits_a_choice() {
-        // The table may be a clone's, which finds the index by its properties.
-        end_commits(catalog, table, false, Parting::GuardOnly).await?;
-        return Ok(Chosen::Unbound);
+    let is_open = index.registration.binding.commits == Consent::Unasked;
+    if is_open && !index.is_bound() {
+        index.store.add_choice(catalog.fingerprint(), consent).await?;
+        if !choice.commits {
+            // The table may be a clone's, which finds the index by its properties.
+            end_commits(catalog, table, false, Parting::GuardOnly).await?;
+        }
+        return Ok(Chosen::AtTheBind);
     }
     require_right(catalog, index).await?;
     let is_waiting = index.awaits_upgrade();
@@ -91,12 +84,11 @@ async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> R
         (false, true) => require_last_seen(catalog, index).await?,
         (false, false) => _ = require_same_catalog(catalog, index).await?,
     }
-    let (storage, file) = (index.store.storage(), waiting_file(index));
     if !is_waiting {
-        storage.delete(&file).await?;
+        index.store.forget_choices().await?;
         return carry_out(catalog, index, consent).await.map(|()| Chosen::Now);
     }
-    storage.put(&file, json(&WaitingChoice { consent }).into()).await?;
+    index.store.add_choice(catalog.fingerprint(), consent).await?;
     // The commit comes now, when the operator expects it. It is made again at the upgrade only if earlier
     // indexers have gone on committing, or have no registry and so need the properties.
     if !choice.commits && !index.awaits_migration() {
@@ -108,8 +100,8 @@ async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> R
     Ok(Chosen::AtTheUpgrade)
 }
 
-/// Upgrades `index` if a choice has waited for that, carries that out, and says whether there was one. An
-/// indexer calls it before it claims the index.
+/// Upgrades `index` if a choice has waited for that, carries that out, and says whether there was one. It
+/// comes before whatever goes by the consent.
 pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
     let binding = &index.registration.binding;
     let is_open = binding.commits == Consent::Unasked
@@ -117,7 +109,8 @@ pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
     if !(is_open && binding.is_to(&index.table.name, catalog.fingerprint())) {
         return Ok(false);
     }
-    let Some(consent) = waiting_choice(index).await? else { return Ok(false) };
+    let waiting = index.store.waiting_choice(|it| binding.has_address(it)).await?;
+    let Some(consent) = waiting else { return Ok(false) };
     index.store_upgrade(catalog).await?;
     let upgraded = Index::load(catalog, &index.table.name).await?;
     if upgraded.registration.id != index.registration.id {
@@ -130,33 +123,8 @@ pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
         }
         outcome => outcome?,
     }
-    index.store.storage().delete(&waiting_file(index)).await?;
+    index.store.forget_choices().await?;
     Ok(true)
-}
-
-/// Fails if the table has a guard that will age out, since nobody has chosen and no earlier indexer is left to
-/// renew it. Otherwise an idle table would show nothing of that. It makes no request for any other table.
-pub async fn require_no_ageing_guard(index: &Index) -> Result<()> {
-    let table = &index.table;
-    let is_at_risk =
-        index.awaits_a_choice() && ageing_guard(table).is_some() && !has_two_endless_tags(table);
-    if is_at_risk && !index.store.is_tended().await? && waiting_choice(index).await?.is_none() {
-        return Err(Error::Undecided(table.name.clone()));
-    }
-    Ok(())
-}
-
-async fn waiting_choice(index: &Index) -> Result<Option<Consent>> {
-    Ok(match index.store.storage().get_if_changed(&waiting_file(index), None).await? {
-        FileLook::Changed(bytes, _) => {
-            serde_json::from_slice(&bytes).ok().map(|it: WaitingChoice| it.consent)
-        }
-        _ => None,
-    })
-}
-
-fn waiting_file(index: &Index) -> String {
-    format!("{}/commits.json", index.store.location())
 }
 
 async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result<()> {

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
-use crate::commands::bind::load_as_listed;
 use crate::commands::choosing::{CommitChoice, choose_commits};
 use crate::commands::inheriting::inheritance;
 use crate::commands::purging::purge;
 use crate::commands::stamping::{attach, consenting, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::{Standing, indexes_of, twins_of};
+use crate::index::find::{Standing, indexes_of, load_as_listed, twins_of};
 use crate::metadata::locations::{homes_of, parent_of};
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;

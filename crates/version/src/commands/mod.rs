@@ -10,4 +10,5 @@ pub(crate) mod inheriting;
 pub(crate) mod keep;
 pub(crate) mod orphans;
 pub(crate) mod purging;
+mod rights;
 pub(crate) mod stamping;

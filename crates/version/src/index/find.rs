@@ -293,3 +293,10 @@ async fn traces_of(catalog: &Catalog, table: &Table, source: &RegistryView) -> R
         is_spelling: false,
     })
 }
+
+/// The table under the name by which indexers will find it.
+pub(crate) async fn load_as_listed(catalog: &Catalog, name: &TableName) -> Result<Table> {
+    let table = catalog.load(name).await?;
+    let listed = catalog.listed_name(&table.name).await;
+    Ok(if listed == table.name { table } else { catalog.load(&listed).await? })
+}

@@ -2,6 +2,7 @@
 
 pub(crate) mod ages;
 mod as_of;
+mod consenting;
 pub(crate) mod find;
 pub(crate) mod follower;
 pub(crate) mod past;
@@ -20,12 +21,10 @@ use lakepin_lake::{Revision, Table};
 use tokio::time::Instant;
 
 use crate::metadata::lag::precedes;
-use crate::metadata::tags::{has_a_live_guard, has_two_endless_tags};
 use crate::rules::properties;
 use crate::rules::properties::stand_in;
 use crate::storage::registries::RegistryView;
 use crate::storage::store::IndexStore;
-use crate::stored::consent::{Consent, Withheld};
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
 use crate::stored::holds::HeldSnapshot;
@@ -128,50 +127,6 @@ impl Index {
     /// Whether that address is bound.
     pub fn is_bound(&self) -> bool {
         self.registration.binding.has_address(&self.address)
-    }
-
-    /// Whether lakepin may commit to the table.
-    pub fn may_commit(&self) -> bool {
-        self.withheld().is_none()
-    }
-
-    /// Why not.
-    pub fn withheld(&self) -> Option<Withheld> {
-        (self.registration.objection_to_commits(&self.table, &self.address))
-            .or((!self.registration.binding.is_stamped).then_some(Withheld::Denied))
-            .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
-    }
-
-    /// Whether its indexers commit to the table, for a node, whose own address need not be bound.
-    pub fn gets_commits(&self) -> bool {
-        match self.registration.binding.commits {
-            Consent::Unasked => self.awaits_upgrade() && has_a_live_guard(&self.table),
-            _ => {
-                self.registration.binding.is_stamped
-                    && matches!(self.withheld(), None | Some(Withheld::Unbound))
-            }
-        }
-    }
-
-    /// Whether commits have ended, and the table still has their record or their guard. That record would
-    /// undo a later alter or drop, if the index's folder were lost.
-    pub fn has_stale_traces(&self) -> bool {
-        let (binding, table) = (&self.registration.binding, &self.table);
-        binding.is_stamped
-            && binding.commits.objection(table).is_some()
-            && (properties::folder(table).is_some() || has_a_live_guard(table))
-    }
-
-    /// Whether the table would come to harm if indexers went on without commits. An earlier release's guard
-    /// may age out, or be the only ref, and [neither is safe](crate::metadata::gaps).
-    pub fn awaits_a_choice(&self) -> bool {
-        let (binding, table) = (&self.registration.binding, &self.table);
-        let is_open = match binding.commits {
-            Consent::Unasked => true,
-            Consent::Off => !has_two_endless_tags(table),
-            Consent::On(_) | Consent::Suspended => false,
-        };
-        is_open && binding.is_stamped && has_a_live_guard(table)
     }
 
     /// Whether another index of this very table has taken the stamp from it, as where each of two

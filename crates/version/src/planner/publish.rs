@@ -14,7 +14,7 @@ use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::metadata::tags::tagged_snapshot;
 use crate::planner::ancestry::record_ancestry;
-use crate::planner::backup::LastBackup;
+use crate::planner::backup::Backup;
 use crate::planner::fence::Fence;
 use crate::planner::notes::{Moment, unseen_heads, with_due_notes};
 use crate::planner::record::Recorder;
@@ -54,7 +54,7 @@ pub struct Publisher {
     /// Held during each change of the state.
     pub(super) fence: Arc<Mutex<Fence>>,
     pub(super) recorder: Arc<Recorder>,
-    pub(super) last_backup: Arc<parking_lot::Mutex<LastBackup>>,
+    backup: Arc<Backup>,
     next_turn: Arc<parking_lot::Mutex<Instant>>,
 }
 
@@ -66,7 +66,7 @@ impl Publisher {
             follower,
             timing,
             fence: Arc::default(),
-            last_backup: Arc::default(),
+            backup: Arc::default(),
             next_turn: Arc::new(Instant::now().into()),
         }
     }
@@ -214,7 +214,9 @@ impl Publisher {
             let _turn = self.fence.lock().await;
             self.follower.replace(&base, next).await?;
         }
-        self.recorder.tend().await.and(Box::pin(self.back_up()).await).and(noted)
+        let recorded = self.recorder.tend().await;
+        let backed_up = Box::pin(self.backup.renew(&self.follower, self.timing.hold)).await;
+        recorded.and(backed_up).and(noted)
     }
 
     /// Writes the notes that are due, and takes the versions that no tag needs out of `next`.

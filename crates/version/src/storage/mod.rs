@@ -1,6 +1,7 @@
 //! Reads and writes the registry and the files in an index's folder.
 
 pub(crate) mod census;
+mod choices;
 pub(crate) mod graph;
 pub(crate) mod log;
 pub(crate) mod progress;

@@ -41,11 +41,11 @@ pub fn ignored_properties(table: &Table) -> Option<Finding> {
 pub async fn commits(catalog: &Catalog, index: Option<&Index>) -> Option<Finding> {
     let (check, index) = (Check("commits"), index?);
     let (table, name) = (&index.table.name, shell_word(&index.table.name.to_string()));
+    if let Err(error @ Error::Undecided(_)) = index.require_a_choice().await {
+        let remedy = "choose, since indexers of this release do not work on the table until then";
+        return Some(check.fault(error, remedy));
+    }
     Some(match index.withheld() {
-        _ if index.awaits_a_choice() => check.fault(
-            Error::Undecided(table.clone()),
-            "choose, since indexers of this release do not work on the table until then",
-        ),
         Some(Withheld::NoConsent) if index.has_stale_traces() => check.warning(
             "commits have ended, but the table still records the index, so `alter` and `drop` are refused",
             format!("run `lakepin index commits {name} on` or `off`"),

@@ -4,12 +4,13 @@ use anyhow::{bail, ensure};
 use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{Chosen, CommitChoice, Error, Index, Withheld, is_of_old_trino, last_guard};
 
-use super::dropping::GAP;
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
 
 pub const EXPIRY_REMEDY: &str =
     "let expiry spare every snapshot that was the head in the last five minutes";
+pub const GAP: &str = "the table's history has a gap, behind which an expiry by Iceberg before 1.10 would \
+    delete live data files. Expire the snapshots behind it, and run this again";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,8 +43,8 @@ pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
         Chosen::AtTheUpgrade => Some(format!(
             "noted: the first indexer of this release carries that out, as it upgrades the index of {table}"
         )),
-        Chosen::Unbound => Some(format!(
-            "the tags of {table} are safe now, and it gets no commits at this address, which is not bound"
+        Chosen::AtTheBind => Some(format!(
+            "noted: lakepin makes no commits at this address until `lakepin index bind {table} --add`"
         )),
     };
     if let Some(outlook) = outlook {

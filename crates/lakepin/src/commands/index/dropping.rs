@@ -5,12 +5,9 @@ use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{DropOptions, Dropped, Error, Index};
 
-use super::last_guards_remedy;
+use super::commits::{GAP, last_guards_remedy};
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
-
-pub const GAP: &str = "the table's history has a gap, behind which an expiry by Iceberg before 1.10 would \
-    delete live data files. Expire the snapshots behind it, and run this again";
 
 #[derive(clap::Args)]
 pub struct Args {

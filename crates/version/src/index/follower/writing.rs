@@ -46,9 +46,7 @@ impl Follower {
             });
         }
         let Index { registration, table, .. } = &index;
-        if index.awaits_a_choice() {
-            return Err(Error::Undecided(table.name.clone()));
-        }
+        index.require_a_choice().await?;
         let is_renamed = !registration.binding.has_name(&table.name);
         if index.is_bound() && (is_renamed || index.source.registry.lacks(registration)) {
             index.decide(&self.catalog, |_| Ok(())).await?;

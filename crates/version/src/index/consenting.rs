@@ -1,0 +1,77 @@
+//! Whether a table gets commits, and what it is owed once they have ended.
+
+use crate::error::{Error, Result};
+use crate::index::Index;
+use crate::metadata::tags::{ageing_guard, has_a_live_guard, has_two_endless_tags};
+use crate::rules::properties;
+use crate::stored::consent::{Consent, Withheld};
+
+impl Index {
+    /// Whether lakepin may commit to the table.
+    pub fn may_commit(&self) -> bool {
+        self.withheld().is_none()
+    }
+
+    /// Why not.
+    pub fn withheld(&self) -> Option<Withheld> {
+        (self.registration.objection_to_commits(&self.table, &self.address))
+            .or((!self.registration.binding.is_stamped).then_some(Withheld::Denied))
+            .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
+    }
+
+    /// Whether its indexers commit to the table, for a node, whose own address need not be bound.
+    pub fn gets_commits(&self) -> bool {
+        match self.registration.binding.commits {
+            Consent::Unasked => self.awaits_upgrade() && has_a_live_guard(&self.table),
+            _ => {
+                self.registration.binding.is_stamped
+                    && matches!(self.withheld(), None | Some(Withheld::Unbound))
+            }
+        }
+    }
+
+    /// Whether commits have ended, and the table still has their record or their guard. That record would
+    /// undo a later alter or drop, if the index's folder were lost.
+    pub fn has_stale_traces(&self) -> bool {
+        let (binding, table) = (&self.registration.binding, &self.table);
+        binding.is_stamped
+            && binding.commits.objection(table).is_some()
+            && (properties::folder(table).is_some() || has_a_live_guard(table))
+    }
+
+    /// Whether the table would come to harm if indexers went on without commits. An earlier release's guard
+    /// may age out, or be the only ref, and [neither is safe](crate::metadata::gaps).
+    pub(crate) fn awaits_a_choice(&self) -> bool {
+        let (binding, table) = (&self.registration.binding, &self.table);
+        let is_open = match binding.commits {
+            Consent::Unasked => true,
+            Consent::Off => !has_two_endless_tags(table),
+            Consent::On(_) | Consent::Suspended => false,
+        };
+        is_open && binding.is_stamped && has_a_live_guard(table)
+    }
+
+    /// Fails if so, unless the operator has made a choice that is yet to be carried out. It makes no
+    /// request otherwise.
+    pub async fn require_a_choice(&self) -> Result<()> {
+        if !self.awaits_a_choice() {
+            return Ok(());
+        }
+        // A choice is about the table's engines, so a node's own address need not be bound for it.
+        let counts = |it: &str| it == self.address() || self.registration.binding.has_address(it);
+        match self.store.waiting_choice(counts).await? {
+            Some(_) => Ok(()),
+            None => Err(Error::Undecided(self.table.name.clone())),
+        }
+    }
+
+    /// The same for a node, if the guard will age out since no earlier indexer is left to renew it. An idle
+    /// table would otherwise show nothing of that.
+    pub async fn require_a_lasting_guard(&self) -> Result<()> {
+        let is_ageing = ageing_guard(&self.table).is_some() && !has_two_endless_tags(&self.table);
+        if is_ageing && self.awaits_a_choice() && !self.store.is_tended().await? {
+            self.require_a_choice().await?;
+        }
+        Ok(())
+    }
+}
