@@ -1,5 +1,7 @@
 # Which definition a snapshot or a tag has
 
+Engines' tags are no longer traced or inferred: see [kept names](kept-names.md). What this entry says of marks and takeovers still holds.
+
 ## The problem
 
 A snapshot has the definition with which it was last served as the head. A tag has the one that its snapshot had when the tag was set.

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import eventually
+from harness import eventually, kept_tag
 
 import lakepin
 
@@ -61,7 +61,7 @@ def test_a_set_is_mined_again_by_its_kept_name_unless_that_has_moved(lake, servi
     mined = handle.mine(filter="grasp = 'slip'", ref="slips")
     if is_moved:
         later = writer.append(table, pa.table({"id": [3], "grasp": ["slip"]}))
-        table.refresh().manage_snapshots().create_tag(later, "slips").commit()
+        kept_tag(lake, table, "slips", later)
         service.catch_up(table)
     else:
         lake.lakepin("index", "alter", name, "--remove=grasp", "--wait")

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from changes.checks import outcome
-from harness import Refused, eventually, known_bug
+from harness import Refused, eventually, kept_tag, known_bug
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, StringType
 
@@ -182,7 +182,7 @@ def test_the_named_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, 
     grow_scale(table)
     service.catch_up(table)
     head = table.metadata.current_snapshot_id
-    table.refresh().manage_snapshots().create_tag(head, "later").commit()
+    kept_tag(service.lake, table, "later")
     name = {
         "exact": {"exact": str(head)},
         "as_of": {"as_of": datetime.now(UTC).isoformat()},

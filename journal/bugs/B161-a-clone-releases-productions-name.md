@@ -12,3 +12,5 @@ The clone also made production forget a name that a second login had kept. It no
 **Cost.** A lost name that is released under a second login is still reported at the bound address, since no commit ties the two together.
 
 **Tests.** The two of releases in `tests/changes/test_other_logins.py`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

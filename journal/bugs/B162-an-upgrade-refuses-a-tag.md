@@ -12,3 +12,5 @@ A mark that matches a note of the same name on another snapshot shows that an en
 **Cost.** The note of a moved name stays for as long as the tag bears its mark. After a restore, a tag that was set anew is still refused until it is kept.
 
 **Tests.** `test_a_tag_that_was_set_anew_is_served_until_a_restore` in `tests/formats/test_earlier_tags.py`, and `a_kept_name_that_an_engine_moves_with_its_age_is_an_engines_tag`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

@@ -11,3 +11,5 @@
 **Cost.** If a `keep` at an unbound address of the same catalog is killed after its commit and run again, only that address reports a later loss of the name.
 
 **Test.** `test_a_clones_repeated_keep_is_not_owed_to_production`, which fails on the code before.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

@@ -9,3 +9,5 @@
 **Fix.** A tag that an engine sets lacks the mark of `keep`. Any tag without a mark is traced through the metadata log, back to a file in which it was seen or to the commit that set it. [W119](W119-a-trail-ends-with-one-log.md) took that beyond one log.
 
 **Tests.** `test_a_tag_that_an_engine_sets_anew_gets_the_new_definition`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

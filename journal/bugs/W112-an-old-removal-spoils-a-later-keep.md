@@ -9,3 +9,5 @@
 **Fix.** The mark of a kept tag decides alone, at every address. Successors are gone. See [definitions](../definitions.md).
 
 **Tests.** `test_what_an_unbound_address_did_to_a_name_does_not_spoil_a_later_keep`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

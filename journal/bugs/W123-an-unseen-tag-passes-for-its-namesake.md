@@ -11,3 +11,5 @@
 **Fix.** Rule 2 no longer applies to an engine's tag on a snapshot that has had two definitions. Such a tag is always traced, and refused if its trail breaks off.
 
 **Tests.** `tests/changes/test_unseen_tags.py`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

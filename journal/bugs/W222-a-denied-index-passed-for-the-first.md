@@ -11,3 +11,5 @@
 **Cost.** The first index of a table with tags takes one more commit.
 
 **Test.** The first case of `test_nor_if_the_catalog_has_denied_the_earlier_indexs_commits` fails on the code before.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

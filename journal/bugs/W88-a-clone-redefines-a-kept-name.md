@@ -9,3 +9,5 @@
 **Fix.** A record with a higher revision wins where the two give a tag different definitions.
 
 **Tests.** In `crates/version/tests/protocol`: `a_clone_gives_a_kept_name_no_other_definition_after_a_restore_of_the_registry`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

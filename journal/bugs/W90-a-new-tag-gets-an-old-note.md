@@ -15,3 +15,5 @@ And the metadata log may have forgotten a restore, so beyond the log the table's
 **Rejected.** Deleting the note would give a restored tag today's definition wherever the table has no record. Going by the state file alone takes a restore for a new tag if no planner wrote between the release and the restore.
 
 **Tests.** `test_an_engines_tag_after_an_alter_has_the_new_definition` and `test_only_a_restore_brings_back_a_released_tags_definition`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

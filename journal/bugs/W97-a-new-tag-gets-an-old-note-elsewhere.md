@@ -12,3 +12,5 @@ If the log has forgotten it all the same, and no record helps, a restored tag an
 **Rejected.** Notes for each address, as for columns: on PostgreSQL each user has another address, so `keep` and the nodes would disagree. Believing any table that lacks the tag: the original descends from an idle clone that is older than the tag, so a removal must be later than the note.
 
 **Tests.** `crates/version/tests/protocol/scenarios/retagging.rs`.
+
+**Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.

@@ -167,8 +167,9 @@ class Writer:
         self.compact(count=1, keep=0)
 
     def tag(self):
+        """Moves a name to the head. It is a branch, since a moved tag must be kept anew."""
         head = self.table.metadata.current_snapshot_id
-        self.table.manage_snapshots().create_tag(head, TAG).commit()
+        self.table.manage_snapshots().create_branch(head, TAG).commit()
 
     def roll_back(self):
         if parent := self.table.current_snapshot().parent_snapshot_id:

@@ -8,12 +8,18 @@ import pytest
 from changes import writer
 from changes.catalogs import catalog_at, copy_catalog, stop
 from changes.checks import outcome
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, eventually, frames, kept_tag
 from harness.lake import s3_settings
 from pyiceberg.catalog import load_catalog
 
 MOVED_NODES = (1, 2, 3)
 PAPER = {"snapshot": {"ref": "paper"}, "count": True}
+
+
+def move_the_tag_on(lake, table):
+    """It can be searched on the snapshot before the new head too, if it goes back there."""
+    kept_tag(lake, table, "paper")
+    kept_tag(lake, table, "paper", writer.append(table, frames(100, 50)))
 
 
 def fail_over(service):
@@ -28,8 +34,7 @@ def fail_over(service):
     for table in tables:
         service.index(table, *FRAME_INDEX)
     for table in tables:
-        head = writer.append(table, frames(100, 50))
-        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+        move_the_tag_on(lake, table)
     for table in tables:
         service.catch_up(table)
     eventually(lambda: service.status(tables[0], 1)["nodes"] == 4)
@@ -78,8 +83,7 @@ def test_no_node_believes_peers_whom_the_same_address_leads_to_an_old_catalog(
     tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(12)]
     for table in tables:
         lake.lakepin("index", "create", ".".join(table.name()), "--filter=frame_id", "--wait")
-        head = writer.append(table, frames(100, 50))
-        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+        move_the_tag_on(lake, table)
     for table in tables:
         service.catch_up(table)
     (moved := lake.folder / "moved").mkdir()
@@ -105,8 +109,8 @@ def test_a_running_node_that_a_failover_parts_from_its_peers_serves_no_deleted_r
     lake = (service := own_service(nodes=6)).lake
     tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(10)]
     for table in tables:
-        table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
         lake.lakepin("index", "create", ".".join(table.name()), "--filter=frame_id", "--wait")
+        kept_tag(lake, table, "paper")
     (own := lake.folder / "own").mkdir()
     (own / "catalog.db").symlink_to("../catalog.db")
     for node in service.nodes:

@@ -18,7 +18,7 @@ from changes.checks import (
     path_of,
     refusal,
 )
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, eventually, frames, kept_tag
 from harness.relay import Relay, Trickle
 from harness.rest import RestCatalog
 from pyiceberg.types import StringType
@@ -140,7 +140,8 @@ def test_a_rollback_to_before_the_index_and_before_a_schema_change(lake, service
 
 def test_tags_and_branches_are_served_by_name(service, table):
     first = table.metadata.current_snapshot_id
-    table.manage_snapshots().create_tag(first, "train-1").create_branch(first, "audit").commit()
+    kept_tag(service.lake, table, "train-1")
+    table.manage_snapshots().create_branch(first, "audit").commit()
     table.delete("model = 'v5'")
     table.append(frames(300, 100), branch="audit")
     audited = table.snapshot_by_name("audit").snapshot_id

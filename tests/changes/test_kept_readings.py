@@ -8,7 +8,7 @@ import pytest
 from changes import writer
 from changes.catalogs import NAME, await_record, copy_catalog, stop
 from changes.checks import ids, index_folder, index_objects, outcome, refusal
-from harness import eventually, known_bug
+from harness import eventually, kept_tag, known_bug
 from harness.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
 from pyiceberg.types import StringType
@@ -133,8 +133,8 @@ def stopped(service):
         "an older state",
         "no folder",
         "an older folder",
-        "no folder or keep",
-        "an older folder and no keep",
+        "no folder or mark",
+        "an older folder and no mark",
         "no registry",
     ],
 )
@@ -146,9 +146,8 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     if loss in ("no folder", "an older folder", "no registry"):
         lake.lakepin("keep", NAME, "paper")
     else:
-        # An engine's tag on the head of the alter would be refused.
         head = writer.append(table, pa.table({"id": [9], "notes": ["cup"]}))
-        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+        kept_tag(lake, table, "paper", head)
     commit(service, table, 2)
     assert towels(service, table) == 2
     with stopped(service):
@@ -168,9 +167,9 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     "loss",
     [
         "no state",
-        "no state or keep",
+        "no state or mark",
         "no folder",
-        "no folder or keep",
+        "no folder or mark",
     ],
 )
 def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_service, loss):
@@ -178,8 +177,8 @@ def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_servic
     table.refresh().update_schema().add_column("label", StringType()).commit()
     service.catch_up(table)
     reading, head = service.search(table)["reading"], table.metadata.current_snapshot_id
-    if loss.endswith("or keep"):
-        table.manage_snapshots().create_tag(head, "paper").commit()
+    if loss.endswith("or mark"):
+        kept_tag(lake, table, "paper", head)
     else:
         lake.lakepin("keep", NAME, "paper")
     for first in (2, 4):

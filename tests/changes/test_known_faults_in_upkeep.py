@@ -17,7 +17,7 @@ from changes.checks import (
     refusal,
 )
 from changes.slow import held_query
-from harness import FRAME_INDEX, Oracle, eventually, frames
+from harness import FRAME_INDEX, Oracle, eventually, frames, kept_tag
 from harness.rest import RestCatalog
 from pyiceberg.exceptions import CommitFailedException
 
@@ -41,7 +41,7 @@ def test_expiring_one_snapshot_takes_files_that_another_needs(own_service):
     table = service.lake.create_table("robots.frames", frames(0, 300))
     service.index(table, *FRAME_INDEX)
     first, oracle = table.metadata.current_snapshot_id, Oracle.of(table)
-    table.manage_snapshots().create_tag(first, "train").commit()
+    kept_tag(service.lake, table, "train")
     folder = index_folder(service.lake, table)
     second = writer.commit(table, remove=writer.locations(table))
     service.catch_up(table)

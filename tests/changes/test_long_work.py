@@ -10,7 +10,7 @@ import pytest
 import requests
 from changes import writer
 from changes.checks import ids, index_folder, index_objects, lose_segments, near, outcome, pins
-from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness import FRAME_INDEX, eventually, frames, kept_tag, known_bug
 from harness.service import name_of
 
 SHORT_LIVED = {"nodes": 1, "memory": "0", "disk": "0", "LAKEPIN_HOLD_SECONDS": "1"}
@@ -29,7 +29,7 @@ def kept_frames(service):
     table = service.lake.create_table("robots.frames", frames(0, 600))
     service.index(table, *FRAME_INDEX)
     head = writer.append(table, frames(600, 100))
-    table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+    kept_tag(service.lake, table, "paper", head)
     service.catch_up(table)
     return table
 
@@ -321,7 +321,7 @@ def test_a_batch_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(o
 def test_a_cursor_outlasts_an_expiry_that_follows_the_loss_of_its_tag(own_service, is_moved):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
-    table.refresh().manage_snapshots().create_tag(older.snapshot_id, "paper").commit()
+    kept_tag(service.lake, table, "paper", older.snapshot_id)
     pages = service.pages(table, snapshot={"ref": "paper"}, limit=200)
     first = next(pages)
     tags, head = table.refresh().manage_snapshots(), table.metadata.current_snapshot_id

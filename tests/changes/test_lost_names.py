@@ -8,7 +8,6 @@ from changes.catalogs import (
     indexed,
     point_at,
     relocate,
-    second_address,
     stop,
 )
 from changes.checks import index_status, outcome
@@ -34,7 +33,7 @@ def test_it_is_reported_while_its_snapshot_can_still_be_saved(own_service):
     assert index_status(lake, table)["lost_tags"] == []
 
 
-def test_it_is_reported_if_it_was_kept_at_an_address_that_is_not_bound(own_service):
+def test_it_is_reported_if_an_expiry_that_was_running_takes_its_snapshot(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
     first = table.metadata.current_snapshot_id
@@ -42,7 +41,7 @@ def test_it_is_reported_if_it_was_kept_at_an_address_that_is_not_bound(own_servi
     service.catch_up(table)
     eventually(lambda: all(ref.snapshot_id != first for ref in table.refresh().refs().values()))
     expiry = table.maintenance.expire_snapshots().by_id(first)
-    lake.lakepin("keep", NAME, "paper", f"--snapshot={first}", f"--catalog={second_address(lake)}")
+    lake.lakepin("keep", NAME, "paper", f"--snapshot={first}")
     expiry.commit()
     check_reported(lake, table)
     eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "snapshot_expired")

@@ -4,9 +4,7 @@ import sqlite3
 from contextlib import closing
 
 from changes import writer
-from harness import FRAME_INDEX, eventually, frames
-from harness.lake import s3_settings
-from pyiceberg.catalog import load_catalog
+from harness import FRAME_INDEX, eventually, frames, kept_tag
 
 
 def test_nodes_on_a_clone_do_not_change_the_answers_of_the_others(own_service):
@@ -16,16 +14,13 @@ def test_nodes_on_a_clone_do_not_change_the_answers_of_the_others(own_service):
     tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(3)]
     for table in tables:
         service.index(table, *FRAME_INDEX)
+        kept_tag(lake, table, "paper")
     with closing(sqlite3.connect(lake.folder / "catalog.db")) as original:
         with closing(sqlite3.connect(clone_file)) as copy:
             original.backup(copy)
     clone_uri = f"sqlite:///{clone_file}"
-    clone = load_catalog("default", uri=clone_uri, **s3_settings(lake.endpoint))
     for table in tables:
-        stale = clone.load_table(table.name())
-        stale.manage_snapshots().create_tag(stale.metadata.current_snapshot_id, "paper").commit()
-        head = writer.append(table, frames(100, 50))
-        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+        kept_tag(lake, table, "paper", writer.append(table, frames(100, 50)))
         service.catch_up(table)
 
     for node in range(4):

@@ -6,7 +6,6 @@ import pytest
 from changes import writer
 from changes.catalogs import (
     NAME,
-    await_a_look,
     copy_catalog,
     indexed,
     replace,
@@ -131,31 +130,16 @@ def test_production_does_not_need_the_folder_of_a_clones_index(own_lake, flags):
     assert index_status(lake, table)["id"] == own
 
 
-@pytest.mark.parametrize("case", ["kept later", "kept before", "kept by another login"])
-def test_a_release_on_a_clone_leaves_productions_name_watched(own_service, case):
+@pytest.mark.parametrize("place", ["a clone", "another login"])
+def test_no_keep_or_release_at_another_address_changes_productions_names(own_service, place):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
-    stop(service.indexers[0])
-    clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
-    lake.lakepin("keep", NAME, "paper", *[f"--catalog={second_address(lake)}"] * ("login" in case))
-    if case != "kept later":
-        copy_catalog(lake, "catalog", "clone")
-    lake.lakepin("keep", NAME, "paper", "--release", clone)
-    assert not status_at(lake, clone)["lost_tags"]
-    service.start_indexer(0)
-    await_a_look(lake)
-    table.refresh().manage_snapshots().remove_tag("paper").commit()
-    assert index_status(lake, table)["lost_tags"] == ["paper"]
-
-
-def test_a_release_under_another_login_holds_until_the_name_is_kept_again(own_service):
-    service = own_service(nodes=1)
-    lake, (table, _) = service.lake, indexed(service)
-    stop(service.indexers[0])
     lake.lakepin("keep", NAME, "paper")
-    lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={second_address(lake)}")
+    uri = copy_catalog(lake, "catalog", "clone") if place == "a clone" else second_address(lake)
+    for command in (["paper", "--release"], ["poster"]):
+        refused = lake.lakepin("keep", NAME, *command, f"--catalog={uri}", check=False)
+        assert refused.returncode and "index bind" in refused.stderr
     assert not index_status(lake, table)["lost_tags"]
-    lake.lakepin("keep", NAME, "paper")
     table.refresh().manage_snapshots().remove_tag("paper").commit()
     assert index_status(lake, table)["lost_tags"] == ["paper"]
 
@@ -167,14 +151,3 @@ def test_a_clone_that_may_not_write_to_productions_folder_can_get_an_index(own_s
     lake.store("faults", [{"fault": "forbidden", "key": r"\.question$", "methods": ["PUT"]}])
     assert "--unwitnessed" in lake.lakepin(*OWN_INDEX, clone, check=False).stderr
     lake.lakepin(*OWN_INDEX, clone, "--unwitnessed")
-
-
-def test_a_clones_repeated_keep_is_not_owed_to_production(own_service):
-    service = own_service(nodes=1)
-    lake, (table, _) = service.lake, indexed(service)
-    stop(service.indexers[0])
-    lake.lakepin("keep", NAME, "paper")
-    clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
-    lake.lakepin("keep", NAME, "paper", "--release")
-    lake.lakepin("keep", NAME, "paper", clone)
-    assert not index_status(lake, table)["lost_tags"]

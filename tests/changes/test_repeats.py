@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from changes.checks import lose_segments
+from harness import kept_tag
 from harness.frames import vectors, walks
 
 import lakepin
@@ -24,7 +25,7 @@ def changed_exports(service, folder, metric="cosine", **query):
     service.index(table, *columns, f"--metric={metric}")
     [file] = writer.locations(table)
     head = writer.commit(table, [writer.position_deletes(table, file, range(0, 300_000, 50))])
-    table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+    kept_tag(service.lake, table, "paper", head)
     service.catch_up(table)
     handle = lakepin.Client(service.urls).table(TABLE)
     query |= {"ref": "paper", "select": ["frame_id"], "limit": 3000}

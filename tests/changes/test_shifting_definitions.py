@@ -6,9 +6,9 @@ import shutil
 import pyarrow as pa
 import pytest
 from changes import writer
-from changes.catalogs import NAME, await_record, outlast_the_log, point_at, stop
+from changes.catalogs import NAME, await_record, point_at, stop
 from changes.checks import index_folder, outcome
-from harness import eventually
+from harness import eventually, kept_tag
 from harness.rest import RestCatalog
 
 
@@ -166,24 +166,24 @@ def test_a_snapshot_that_is_built_again_does_not_take_its_tags_definition(story,
     assert story.exact(story.first, second) == before
 
 
-@pytest.mark.parametrize("is_kept", [False, True])
-@pytest.mark.parametrize("is_unseen", [False, True])
-def test_a_tag_that_an_engine_sets_anew_is_refused_until_it_is_kept(story, is_unseen, is_kept):
-    story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
-    if is_kept:
-        story.lake.lakepin("keep", NAME, "paper")
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_tag_that_an_engine_sets_anew_has_its_kept_words_until_a_release(story, is_released):
+    kept_tag(story.lake, story.table, "paper")
     story.stem("a")
     stop(story.service.indexers[0])
-    if is_unseen:
-        story.table.refresh().manage_snapshots().remove_tag("paper").commit()
-    else:
+    if is_released:
         story.lake.lakepin("keep", NAME, "paper", "--release")
+    else:
+        story.table.refresh().manage_snapshots().remove_tag("paper").commit()
     story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
     story.service.start_indexer(0)
     story.commit()
-    assert outcome(story.service, story.table, snapshot={"ref": "paper"}) == "not_found"
-    story.lake.lakepin("keep", NAME, "paper", f"--snapshot={story.first}")
-    assert story.stemmed(ref="paper") == 1
+    if is_released:
+        assert outcome(story.service, story.table, snapshot={"ref": "paper"}) == "not_found"
+    else:
+        assert story.stemmed(ref="paper") == 0
+    story.lake.lakepin("keep", NAME, "paper")
+    assert story.stemmed(ref="paper") == is_released
 
 
 @pytest.fixture
@@ -193,50 +193,15 @@ def unbound(own_lake):
         yield uri
 
 
-@pytest.mark.parametrize("is_forgotten", [False, True])
-def test_a_tag_that_follows_a_release_at_an_unbound_address_never_has_the_old_definition(
-    story, unbound, is_forgotten
-):
-    lake, table = story.lake, story.table
+def test_an_unbound_address_neither_keeps_nor_releases_a_name_until_it_is_bound(story, unbound):
+    lake, there = story.lake, f"--catalog={unbound}"
     lake.lakepin("keep", NAME, "paper")
     story.stem("a")
-    stop(story.service.indexers[0])
-    lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={unbound}")
-    table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
-    if is_forgotten:
-        outlast_the_log(table)
-    story.service.start_indexer(0)
-    story.commit()
-    is_refused = outcome(story.service, table, snapshot={"ref": "paper"}) == "not_found"
-    assert is_refused or story.stemmed(ref="paper") == 1
-
-
-@pytest.mark.parametrize("is_unbound", [False, True])
-@pytest.mark.parametrize("past", ["released", "kept"])
-def test_what_an_unbound_address_did_to_a_name_does_not_spoil_a_later_keep(
-    story, unbound, past, is_unbound
-):
-    lake, address = story.lake, unbound if is_unbound else story.lake.catalog_uri
-    story.service.restart_node(0, LAKEPIN_CATALOG=address)
-    lake.lakepin("keep", NAME, "paper")
-    story.stem("a")
-    stop(story.service.indexers[0])
-    lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={address}")
-    if past == "kept":
-        lake.lakepin("keep", NAME, "paper", f"--catalog={address}")
-        lake.lakepin("keep", NAME, "paper", "--release")
-    outlast_the_log(story.table)
-    if past == "released":
-        if is_unbound:
-            # The release may have been a clone's, and the name merely lost.
-            assert "--release" in lake.lakepin("keep", NAME, "paper", check=False).stderr
-            story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
-        lake.lakepin("keep", NAME, "paper")
-    story.service.start_indexer(0)
-    story.stem("a", "b")
-    if past == "kept":
-        lake.lakepin("keep", NAME, "paper")
-    story.commit()
-    request = {"text": {"query": "towels", "columns": ["a", "b"]}, "count": True}
-    answer = story.service.search(NAME, snapshot={"ref": "paper"}, **request)
-    assert answer["count"] == (2 if past == "kept" else 1)
+    story.table.refresh().manage_snapshots().create_tag(story.first, "poster").commit()
+    for command in (["paper", "--release"], ["poster"], ["new"]):
+        assert "index bind" in lake.lakepin("keep", NAME, *command, there, check=False).stderr
+    assert story.stemmed(ref="paper") == 0
+    assert outcome(story.service, story.table, snapshot={"ref": "poster"}) == "not_found"
+    lake.lakepin("index", "bind", NAME, "--add", there)
+    lake.lakepin("keep", NAME, "poster", there)
+    assert story.stemmed(ref="poster") == 1

@@ -93,7 +93,7 @@ def check_refused_until_kept_again(lake, table):
     assert towels(service) == 2
     refused = refusal(service, table, snapshot={"ref": "paper"}, count=True)
     assert refused.code == "not_found" and "lakepin keep" in refused.message
-    assert "keep it again" in lake.lakepin("keep", TABLE, "--list").stdout
+    assert "no: run `lakepin keep`" in lake.lakepin("keep", TABLE, "--list").stdout
     lake.lakepin("keep", TABLE, "paper", f"--snapshot={table.refs()['paper'].snapshot_id}")
     assert towels(service, ref="paper") == 2
 
@@ -112,7 +112,8 @@ def test_a_tag_is_refused_when_its_entry_of_format_1_is_lost(tmp_path):
         check_refused_until_kept_again(lake, table)
 
 
-def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path):
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_backup_from_before_the_upgrade_brings_back_the_unreleased_tags(tmp_path, is_released):
     with chdir(tmp_path), Lake(tmp_path, catalog_uri=SAME_ADDRESS) as lake:
         table, tags = restore(lake, ARCHIVES / "format-3.tar.gz"), ("paper", "head")
         copy_catalog(lake, "catalog", "backup")
@@ -123,18 +124,24 @@ def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path
         table.manage_snapshots().rollback_to_snapshot(older).commit()
         service.catch_up(table)
         for tag in tags:
-            lake.lakepin("keep", TABLE, tag, "--release")
+            if is_released:
+                lake.lakepin("keep", TABLE, tag, "--release")
+            else:
+                table.refresh().manage_snapshots().remove_tag(tag).commit()
         commit(service, table)
         state = index_folder(lake, table) / "state.json"
         eventually(lambda: '"kept":[]' in state.read_text())
         await_record(lake, table)
         copy_catalog(lake, "backup", "catalog")
         service.restart_node(0)
-        assert [towels(service, ref=tag) for tag in tags] == [1, 1]
+        if is_released:
+            assert {outcome(service, table, snapshot={"ref": it}) for it in tags} == {"not_found"}
+        else:
+            assert [towels(service, ref=tag) for tag in tags] == [1, 1]
 
 
 @pytest.mark.parametrize("is_bound", [True, False])
-def test_a_tag_that_was_set_anew_is_served_until_a_restore(tmp_path, is_bound):
+def test_a_tag_that_was_set_anew_has_the_words_that_the_upgrade_found(tmp_path, is_bound):
     """B162."""
     with Lake(tmp_path) as lake:
         load = restore_at_own_address if is_bound else restore
@@ -145,9 +152,9 @@ def test_a_tag_that_was_set_anew_is_served_until_a_restore(tmp_path, is_bound):
         commit(service, table)
         assert towels(service, **paper) == 2
         point_at(table, table.properties["backup"])
-        assert outcome(service, table, snapshot=paper) == "not_found"
+        assert towels(service, **paper) == 2
         commit(service, table.refresh(), 2)
-        assert outcome(service, table, snapshot=paper) == "not_found"
+        assert towels(service, **paper) == 2
 
 
 def write_archive(binary, name, history, with_history=False):

@@ -7,6 +7,7 @@ The archive is written with that release's binary as `TEST_BINARY`:
 
 import json
 import tempfile
+import time
 from pathlib import Path
 
 import pyarrow as pa
@@ -58,33 +59,63 @@ def test_it_opens_whole_and_is_upgraded_without_a_rebuild(tmp_path, load):
         assert index_status(lake, table)["lost_tags"] == ["lost"]
         lake.lakepin("verify", TABLE)
 
+        # The upgrade has noted the tags that it found, and no later one.
+        lake.lakepin("index", "bind", TABLE)
+        for name in ("later", "lost"):
+            tag(table, name, table.refresh().refs()["kept"].snapshot_id)
+        assert outcome(service, TABLE, snapshot={"ref": "later"}) == "not_found"
+        assert towels(service, ref="lost") == 1
+        roll_back = table.refresh().manage_snapshots().rollback_to_snapshot
+        roll_back(table.refs()["before"].snapshot_id).commit()
+        service.catch_up(table)
+        assert towels(service) == 2
+        check_tags(service)
+
+
+def test_it_serves_no_tag_that_another_index_may_have_served_before_a_bind(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore_at_own_address(lake, ARCHIVE)
+        old = index_status(lake, table)["id"]
+        # The upgrade would note its tags, so it is dropped as that release dropped it.
+        (file,) = lake.objects.rglob(f"{table.metadata.table_uuid}.json")
+        registry = json.loads(file.read_text())
+        registry["indexes"][0] |= {"life": {"dropped": {"at_ms": int(time.time() * 1000)}}}
+        registry["indexes"][0]["revision"] += 1
+        file.write_text(json.dumps(registry))
+        tag(table, "later")
+        lake.lakepin("index", "bind", TABLE, f"--index={old}")
+        service = Service(lake, nodes=1, indexers=0)
+        assert towels(service, ref="after") == 2
+        assert outcome(service, table, snapshot={"ref": "later"}) == "not_found"
+
+
+def tag(table, name, snapshot_id=None):
+    snapshot_id = snapshot_id or table.refresh().metadata.current_snapshot_id
+    table.manage_snapshots().create_tag(snapshot_id, name).commit()
+
 
 def write_archive():
-    def tag(name):
-        head = table.refresh().metadata.current_snapshot_id
-        table.manage_snapshots().create_tag(head, name).commit()
-
     with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
         service = Service(lake, nodes=1, LAKEPIN_COMMIT_GAP_MS="100")
         rows = pa.table({"id": [1, 2], "notes": ["two towels", "one towel"]})
         table = lake.create_table(TABLE, rows)
         service.index(table, "--text=notes")
-        tag("before")
+        tag(table, "before")
         commit(service, table)
-        tag("during")
+        tag(table, "during")
         for name in ("kept", "lost"):
             lake.lakepin("keep", TABLE, name)
         lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
         table.refresh().manage_snapshots().remove_tag("lost").commit()
         commit(service, table)
-        tag("after")
+        tag(table, "after")
         commit(service, table)
         writer.compact(table)
         service.catch_up(table)
         eventually(lambda: any(it.startswith("lakepin-pin-") for it in table.refresh().refs()))
         await_record(lake, table)
         stop(service.indexers[0])
-        tag("unseen")
+        tag(table, "unseen")
         check_tags(service)
         service.close()
         save(lake, table, ARCHIVE, with_history=True)

@@ -7,6 +7,7 @@ from .oracle import Oracle
 from .outside import outside_data, program
 from .processes import LAKEPIN, eventually, free_ports, kept_on_failure
 from .service import Refused, Service
+from .tags import kept_tag
 
 __all__ = [
     "FRAME_INDEX",
@@ -19,6 +20,7 @@ __all__ = [
     "frames",
     "free_ports",
     "kept_on_failure",
+    "kept_tag",
     "known_bug",
     "outside_data",
     "program",

@@ -137,8 +137,9 @@ class Writer:
                 update.delete_column("comment")
 
     def tag(self, name=None):
-        tags = self.table.manage_snapshots()
-        tags.create_tag(int(self.head), name or self.random.choice(TAGS)).commit()
+        """Moves a name to the head. It is a branch, since a moved tag must be kept anew."""
+        refs = self.table.manage_snapshots()
+        refs.create_branch(int(self.head), name or self.random.choice(TAGS)).commit()
 
     def expire(self, retained_seconds=None):
         """Expires the old snapshots that have no tag, and deletes the files that only they used."""

@@ -76,9 +76,6 @@ def true_errors(choice):
             yield from ["snapshot_expired", "not_found"]
         elif choice.how in ("exact", "as_of") and is_older_than_index(choice, snapshot):
             yield "not_found"
-        elif choice.is_an_engines_tag():
-            if len({it["metric"] for it in choice.definitions(snapshot)}) > 1:
-                yield "not_found"
 
 
 def true_errors_of_at_least(choice, state):

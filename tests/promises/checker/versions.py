@@ -86,13 +86,9 @@ class Choice:
         claimed = self.name, answer["snapshot"]["id"], self.sent - seconds, self.received
         require(not self.is_of_head or self.record.as_head(*claimed), Promise.STALENESS, seconds)
 
-    def is_an_engines_tag(self):
-        spans = self.record.during("keep", -math.inf, math.inf, tag=self.value)
-        return self.how == "ref" and spans[0]["by_engine"]
-
     def definitions(self, snapshot):
         """Those that may serve it. An alter takes over some time between its start and its end."""
-        if self.how == "ref" and not self.is_an_engines_tag():
+        if self.how == "ref":
             spans = self.record.during("keep", -math.inf, math.inf, tag=self.value)
             start, end = spans[0]["start"], spans[0]["end"]
         else:

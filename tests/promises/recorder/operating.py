@@ -59,6 +59,9 @@ class Operator:
         with self._keeping(rng, by_engine=True) as (name, tag, asked):
             statement = f"ALTER TABLE {name} CREATE TAG `{tag}` AS OF VERSION {asked}"
             self._bring_about(statement, lambda: tag in self._refs(name))
+            self.insist(
+                f"keep {tag}", lambda: self._risk(rng, "keep", name, tag, f"--snapshot={asked}")
+            )
 
     def roll_back(self, rng):
         name = self.writers.name
@@ -122,7 +125,7 @@ class Operator:
     def _keeping(self, rng, by_engine):
         """No expiry may be running, since it could remove the snapshot."""
         tag, name = f"kept-{len(self.tags)}", self.writers.name
-        with self.writers.expiry, self.rig.noting("keep", tag=tag, by_engine=by_engine) as noted:
+        with self.writers.expiry, self.rig.noting("keep", tag=tag) as noted:
             noted["asked"] = rng.choice(
                 [self.rig.watch.state(name)["head"]] + [None] * (not by_engine)
             )

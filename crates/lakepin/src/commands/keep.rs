@@ -15,18 +15,21 @@ use crate::settings::Settings;
 pub struct Args {
     /// namespace.table
     table: TableName,
-    /// The tag to set, which `search --ref` takes
+    /// The tag, which `search --ref` takes. Where lakepin makes no commits, an engine must have set it
     #[arg(required_unless_present = "list")]
     name: Option<String>,
-    /// The snapshot that an answer named [default: the newest indexed]
+    /// The snapshot that an answer named [default: that of an engine's tag, or else the newest indexed]
     #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     snapshot: Option<i64>,
     /// Show the table's tags
     #[arg(long, conflicts_with_all = ["name", "snapshot", "release"])]
     list: bool,
-    /// Remove the tag, so that its snapshot may expire
+    /// End the name, and remove its tag if lakepin may commit
     #[arg(long, conflicts_with = "snapshot")]
     release: bool,
+    /// Release it although the catalog cannot be told from a clone
+    #[arg(long, requires = "release")]
+    unwitnessed: bool,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
@@ -41,8 +44,14 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     match args.name {
         None => list(&catalog, &table).await,
         Some(name) if args.release => {
-            let id = lakepin_version::release(&catalog, &table, &name).await?;
+            let id =
+                lakepin_version::release_with(&catalog, &table, &name, args.unwitnessed).await?;
             announce(format_args!("released snapshot {id}"));
+            if tag_now(&catalog, &table, &name).await.is_some() {
+                announce(format_args!(
+                    "its tag stays, and holds expiry back until you remove it with an engine"
+                ));
+            }
             super::index::announce_a_last_guard(&catalog, &table.name).await;
             Ok(())
         }
@@ -54,9 +63,29 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
                     announce(format_args!("kept snapshot {id}, but it cannot be searched: {why}"))
                 }
             }
+            if let Some(end) = tag_now(&catalog, &table, &name).await.and_then(end_of) {
+                announce(format_args!(
+                    "an expiry may remove its tag from {end} on: set it again with an engine, and a \
+                     longer age"
+                ));
+            }
             Ok(())
         }
     }
+}
+
+/// The tag `name` after a command that has succeeded, and so must not fail here.
+async fn tag_now(catalog: &Catalog, table: &Table, name: &str) -> Option<KeptTag> {
+    let table = catalog.load(&table.name).await.ok()?;
+    lakepin_version::kept(&table).into_iter().find(|tag| tag.name == name)
+}
+
+fn time(ms: i64) -> Option<String> {
+    Some(DateTime::from_timestamp_millis(ms)?.to_rfc3339_opts(SecondsFormat::Secs, true))
+}
+
+fn end_of(tag: KeptTag) -> Option<String> {
+    tag.expires_at_ms.and_then(time)
 }
 
 /// The newest indexed snapshot may have expired, but then a later try will find the next.
@@ -83,13 +112,13 @@ pub fn confirmation(snapshot_id: i64, name: &str) -> String {
 /// Why a tag cannot be searched, if it cannot.
 async fn obstacle(standing: &Standing, tag: &KeptTag) -> anyhow::Result<Option<&'static str>> {
     Ok(match standing {
-        Standing::Owns(index) => match resolve(index, &WantedSnapshot::Ref(tag.name.clone()))
-            .await?
-        {
-            Resolution::Root(_) | Resolution::NotIndexedYet(_) => None,
-            Resolution::UnknownDefinition => Some("its definition is unknown, so keep it again"),
-            _ => Some("older than the index"),
-        },
+        Standing::Owns(index) => {
+            match resolve(index, &WantedSnapshot::Ref(tag.name.clone())).await? {
+                Resolution::Root(_) | Resolution::NotIndexedYet(_) => None,
+                Resolution::UnknownDefinition => Some("run `lakepin keep` with its name"),
+                _ => Some("older than the index"),
+            }
+        }
         _ => Some("the table has no index"),
     })
 }
@@ -108,10 +137,6 @@ async fn obstacle_to_old(
 
 async fn list(catalog: &Catalog, table: &Table) -> anyhow::Result<()> {
     let standing = Index::find(catalog, table.clone()).await?;
-    let time = |ms| {
-        let time = DateTime::from_timestamp_millis(ms)?;
-        Some(time.to_rfc3339_opts(SecondsFormat::Secs, true))
-    };
     let mut listing = plain_table();
     listing.set_header(["name", "snapshot", "committed", "kept until", "searchable"]);
     for tag in lakepin_version::kept(table) {

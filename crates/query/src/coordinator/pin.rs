@@ -340,10 +340,8 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }
         (Resolution::UnknownDefinition, _) => ErrorCode::NotFound.because(format!(
-            "nothing shows which metric, words and default columns {name} has, since it is older than the \
-             index, or an alter came while it was the head: `lakepin keep` with that name and its \
-             --snapshot gives it the snapshot's present ones, and so does asking for the snapshot with \
-             `exact`"
+            "{name} is not kept in this index, so nothing fixes its metric, words and default columns: run \
+             `lakepin keep` with the table and that name, or ask for its snapshot with `exact`"
         )),
         (Resolution::BeforeIndex, _) => {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))

@@ -59,13 +59,6 @@ pub async fn alter_with(
         Ok(latest)
     };
     let (before, altered) = index.decide(catalog, change).await?;
-    let ended = index.tags_ended_by(altered.latest());
-    if !ended.is_empty() {
-        tracing::warn!(
-            "this alter changes the answers of the head, so queries on its tags {ended:?} will be \
-             refused until `lakepin keep` gives each the definition that then serves"
-        );
-    }
     if index.may_commit()
         && let Err(error) = stamp(catalog, table, &altered).await
     {

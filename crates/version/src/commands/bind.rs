@@ -7,12 +7,12 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::choosing::finish_choice;
-use crate::commands::inheriting::inheritance;
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, indexes_within, load_as_listed};
 use crate::index::past::last_stamp;
+use crate::index::upgrading::tags::doubts_on_return;
 use crate::metadata::locations::homes_of;
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
@@ -76,7 +76,7 @@ pub async fn bind(
         }
         former => (former, None),
     };
-    let inherited = inheritance(catalog, &table, &chosen, &planned).await?;
+    let doubts = doubts_on_return(catalog, &table, &chosen).await?;
     let decide = |registry: &mut Registry| {
         let stored = registry.with_record(&chosen).get(chosen.id).cloned();
         let mut index = stored
@@ -86,7 +86,7 @@ pub async fn bind(
         index.bind(name.clone(), address, options.adds);
         index.binding.is_stamped = planned.binding.is_stamped;
         index.binding.waived_generation = generation;
-        index.notes = index.notes.with_those_of(&inherited);
+        index.notes = index.notes.with_those_of(&doubts);
         index.notes.databases.extend(planned.notes.databases.clone());
         index.notes.homes.extend(planned.notes.homes.iter().cloned());
         if let Some(former) = &former {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
 use crate::commands::choosing::{CommitChoice, choose_commits};
-use crate::commands::inheriting::inheritance;
 use crate::commands::purging::purge;
 use crate::commands::stamping::{attach, consenting, prepare};
 use crate::error::{Error, Result};
@@ -76,7 +75,6 @@ pub async fn create_with(
     if !new.binding.is_stamped {
         new.binding.earlier_names.extend(earlier_names(catalog, &table).await?);
     }
-    new.notes = new.notes.with_those_of(&inheritance(catalog, &table, &new, &new).await?);
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
     if attach(catalog, &table, &index).await? {
         return Ok(index.latest().clone());

@@ -1,10 +1,11 @@
-//! Snapshots that a user keeps under a name: ordinary tags, which every engine's expiry honours.
+//! Snapshots that a user keeps under a name: ordinary tags, which every engine's expiry honours, and the
+//! notes that say [what they are searched with](crate::index::tags).
 
 use std::sync::Arc;
 
 use iceberg::TableUpdate;
 use iceberg::spec::MAIN_BRANCH;
-use lakepin_lake::{Catalog, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Table};
 
 use crate::commands::stamping::{consenting, is_worth_another_try, reloaded};
 use crate::commits::{endless_tag, last_pair, unmoved, upgrades};
@@ -13,20 +14,21 @@ use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
-use crate::index::tags::TagReader;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
-    OwnTag, is_our_name, kept, last_guard, last_post, may_tag, new_anchor, tags,
+    OwnTag, is_our_name, last_guard, last_post, may_tag, new_anchor, tagged_snapshot, tags,
 };
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::DoneElsewhere;
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
+use crate::witness::require_same_catalog;
 
-/// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
-/// id. A name never moves to another snapshot, and asking twice is fine. From now on the name also
-/// keeps the definition that the snapshot is served with.
+/// Keeps a snapshot that the index serves or will under `name`, and returns its id. That is by default the
+/// snapshot of an engine's tag with this name, or else the newest indexed. Asking twice is fine.
+///
+/// From now on the name has the definition that the snapshot is served with. If lakepin may commit, it also
+/// sets the tag, with an endless age. If not, an engine must have set it.
 pub async fn keep(
     catalog: &Catalog,
     table: &Table,
@@ -37,157 +39,133 @@ pub async fn keep(
         return Err(Error::Invalid(format!("{name:?} cannot name a kept snapshot")));
     }
     // A name that has outlived its index can still be given its endless age.
-    let named = |table| {
-        let tag = kept(table).into_iter().find(|tag| tag.name == name);
-        snapshot_id.filter(|id| tag.is_some_and(|tag| tag.snapshot_id == *id))
-    };
-    let index = match (Index::load(catalog, &table.name).await, named(table)) {
+    let named = snapshot_id.filter(|id| tagged_snapshot(table, name) == Some(*id));
+    let index = match (Index::load(catalog, &table.name).await, named) {
         (Err(Error::NotIndexed(_)), Some(named)) => {
             let catalog = &require_consent(catalog, table, None).await?;
             return set_tag(catalog, table, None, name, named, None).await.map(|_| named);
         }
         (index, _) => index?,
     };
+    let tagged = tagged_snapshot(&index.table, name);
+    let id = match snapshot_id.or(tagged.filter(|_| index.by_mark(name).is_none())) {
+        Some(id) if tagged == Some(id) => id,
+        wanted => servable(&index, meant_by(&index, name, wanted)?).await?,
+    };
+    let committing = check(catalog, &index, name, id).await?;
+    let (note, mut record) = write_note(catalog, &index, name, id, committing.is_some()).await?;
+    let Some(committing) = committing else { return Ok(id) };
+    if let Some(note) = note {
+        record.notes.keep(name, note);
+    }
+    let (record, mark) = (index.may_commit().then_some(&record), note.and_then(|it| it.mark));
+    match set_tag(&committing, &index.table, record, name, id, mark).await {
+        Ok(now) => confirm(catalog, &index, &now, name).await?,
+        Err(Error::Lake(error @ LakeError::Denied(_))) if tagged.is_some() && note.is_some() => {
+            tracing::warn!(%error, "the name is kept, but its tag stays as the engine has set it");
+        }
+        Err(Error::Lake(LakeError::Denied(cause))) if tagged.is_none() => {
+            return Err(LakeError::Denied(with_an_engine(&cause, &index, name, id)).into());
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(id)
+}
+
+/// Fails unless `name` can be kept on that snapshot. Returns the catalog that takes its tag, if any.
+async fn check(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<Option<Catalog>> {
     let table = &index.table;
-    let catalog = &require_consent(catalog, table, Some(&index)).await?;
-    let snapshot_id = match named(table) {
-        Some(named) => named,
-        None => servable(&index, meant_by(&index, name, snapshot_id)?).await?,
-    };
-    require_free(table, name, snapshot_id)?;
-    let note = note_for(catalog, &index, name, snapshot_id).await?;
-    // The note comes before the tag, so that the planner spares its version.
-    let add = |stored: &mut Registration| Ok(note.map(|it| *stored.notes.add_tag(name, it)));
-    let mut noted = Arc::unwrap_or_clone(index.amend(catalog, add).await?.1);
-    let mark = note.and_then(|it| it.mark);
-    owe(&mut noted, name, mark.map(|mark| (snapshot_id, mark)));
-    let record = index.may_commit().then_some(&noted);
-    let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
-    let is_new = mark_in(table, name) != mark_in(&tagged, name);
-    confirm(catalog, &index, &tagged, is_new, name, snapshot_id, mark).await?;
-    Ok(snapshot_id)
+    require_own(catalog, index).await?;
+    let consent = require_consent(catalog, table, Some(index)).await;
+    if tagged_snapshot(table, name) == Some(id) {
+        return Ok(consent.ok().filter(|_| may_tag(table)));
+    }
+    require_free(table, name, id)?;
+    consent.map(Some).map_err(|why| Error::Invalid(with_an_engine(&why, index, name, id)))
 }
 
-/// Notes that the tag `name`, which the table has had when it was `tagged`, is owed to the user. Unless
-/// the tag `is_new`, a clone may share that state of the table with its original.
-async fn confirm(
-    catalog: &Catalog,
-    index: &Index,
-    tagged: &Table,
-    is_new: bool,
-    name: &str,
-    snapshot_id: i64,
-    mark: Option<TagMark>,
-) -> Result<()> {
-    let note = |stored: &mut Registration| {
-        let is_its = |it: &DoneElsewhere| {
-            it.is_of(name, snapshot_id) && it.holds_for(tagged, index.address())
-        };
-        let is_repeated = !is_new
-            && !index.is_bound()
-            && stored
-                .notes
-                .kept_elsewhere
-                .iter()
-                .any(|it| is_its(it) && it.addresses.iter().eq([index.address()]));
-        if !is_repeated {
-            forget_elsewhere(stored, index, name);
-        }
-        stored.notes.released_elsewhere.retain(|it| !is_its(it));
-        if index.is_bound() {
-            owe(stored, name, mark_in(tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
-        } else if !is_repeated {
-            // The real table would seem to have lost a tag that only a clone has had.
-            let kept =
-                DoneElsewhere::new(name, snapshot_id, is_new.then_some(tagged), index.address());
-            stored.notes.kept_elsewhere.push(kept);
-        }
-        stored.notes.forget_idle_releases();
-        Ok(())
-    };
-    index.amend(catalog, note).await.map(drop)
+fn with_an_engine(why: &impl std::fmt::Display, index: &Index, name: &str, id: i64) -> String {
+    format!(
+        "lakepin cannot set the tag `{name}`, so set it with an engine and keep it again. In Spark that \
+         is: ALTER TABLE {} CREATE TAG `{name}` AS OF VERSION {id}. In PyIceberg: \
+         table.manage_snapshots().create_tag({id}, {name:?}).commit(). The cause: {why}",
+        index.table.name
+    )
 }
 
-/// What the tag is to be searched with. One that the table has, or has lost, goes on as it was.
-async fn note_for(
-    catalog: &Catalog,
-    index: &Index,
-    name: &str,
-    id: i64,
-) -> Result<Option<TagNote>> {
-    let Index { table, registration, state, store, .. } = index;
-    let is_spelling =
-        registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
+/// A note holds for every table that the index serves, so neither a copy nor a clone may change it.
+async fn require_own(catalog: &Catalog, index: &Index) -> Result<()> {
+    let name = &index.table.name;
+    let is_spelling = index.registration.binding.name.as_ref().is_some_and(|it| it.resembles(name));
     if !is_spelling && !index.right(catalog).await?.is_followed() {
         return Err(Error::Invalid(format!(
-            "indexers do not follow {0}, which may be a copy: if the index is its own, run `lakepin \
-             index bind {0}`",
-            table.name
+            "indexers do not follow {name}, which may be a copy: if the index is its own, run `lakepin \
+             index bind {name}`"
         )));
     }
-    let log = Versions::load(state, store).await?;
-    let reader = TagReader::new(index, &log);
-    let fresh = reader.fresh(id);
-    let present = match table.refs.contains_key(name) {
-        true => reader.tag(name).note(),
-        false => lost_note(index, name, id, fresh)?,
-    };
-    Ok(present.or(fresh).map(|note| note.marked(name)))
+    if !index.is_bound() {
+        return Err(Error::Invalid(format!(
+            "the index of {name} is bound to another catalog address: if this is the same catalog, run \
+             `lakepin index bind {name}`, with --add to keep the other address"
+        )));
+    }
+    Ok(())
 }
 
-/// What `name` was searched with, if its tag was [lost](Index::lost_tags). Fails if that is in doubt.
-fn lost_note(
+/// What `name` goes on being searched with on that snapshot, if it is served or was kept.
+fn standing_note(index: &Index, log: &Versions, name: &str, id: i64) -> Option<TagNote> {
+    index.served_tag(log, name).or_else(|| index.registration.notes.by_name(name, id))
+}
+
+/// Notes what `name` is to be searched with, and returns that with the registration. It comes before a new
+/// tag, so that the planner spares its version, but holds by name only once the table has the tag.
+async fn write_note(
+    catalog: &Catalog,
     index: &Index,
     name: &str,
     id: i64,
-    fresh: Option<TagNote>,
-) -> Result<Option<TagNote>> {
-    if !index.lost_tags().contains(&(name, id)) {
-        return Ok(None);
+    commits: bool,
+) -> Result<(Option<TagNote>, Registration)> {
+    let log = Versions::load(&index.state, &index.store).await?;
+    let present = index.present_note(&log, id);
+    if !commits && present.or(standing_note(index, &log, name, id)).is_none() {
+        let cause = "is older than the index, so it cannot be searched";
+        return Err(Error::NoSuchSnapshot(format!("snapshot {id} {cause}")));
     }
-    let notes = &index.registration.notes;
-    let is_among = |deeds: &[DoneElsewhere]| deeds.iter().any(|it| it.is_of(name, id));
-    // Only a bound address notes which of a name's tags was kept last.
-    let is_known = index.is_bound() && !is_among(&notes.kept_elsewhere);
-    let mut own =
-        notes.tags_on(name, id).filter(|it| it.is_kept || (!is_known && it.mark.is_some()));
-    // A release elsewhere may have been this table's, and the name would then get the `fresh` note.
-    let fresh = fresh.filter(|_| is_among(&notes.released_elsewhere));
-    match own.next().filter(|first| own.chain(&fresh).all(|it| it.definition == first.definition)) {
-        Some(&note) => {
-            // The mark that earlier releases gave all their tags would not say which note is meant.
-            let mark = note.mark.filter(|it| *it != TagMark::PLAIN);
-            Ok(note.definition.map(|_| TagNote { mark, ..note }))
+    let write = |stored: &mut Registration| {
+        // Of two commands that keep one name at once, the first holds.
+        let now = index.with_registration(stored);
+        let note = standing_note(&now, &log, name, id).or(present).map(|it| it.marked(name));
+        let note = note.map(|it| *stored.notes.add_tag(name, it));
+        if let Some(note) = note.filter(|_| index.table.refs.contains_key(name)) {
+            stored.notes.keep(name, note);
         }
-        None => Err(Error::Invalid(format!(
-            "`{name}` was lost, and it is not known which of the index's definitions is its own: to \
-             keep it with its snapshot's present one, first give --release"
-        ))),
-    }
-}
-
-/// Notes which tag of this `name` is owed to the user, if any, by its snapshot and its mark.
-fn owe(index: &mut Registration, name: &str, tag: Option<(i64, TagMark)>) {
-    for note in index.notes.tags.get_mut(name).into_iter().flatten() {
-        note.is_kept =
-            tag.is_some_and(|(id, mark)| (id, Some(mark)) == (note.snapshot_id, note.mark));
-    }
-}
-
-/// An address that is not bound may be a clone's, so it forgets only what is owed to no other.
-fn forget_elsewhere(stored: &mut Registration, index: &Index, name: &str) {
-    let is_its = |it: &DoneElsewhere| match index.is_bound() {
-        true => it.holds_for(&index.table, index.address()),
-        false => it.addresses.iter().eq([index.address()]),
+        Ok(note)
     };
-    stored.notes.kept_elsewhere.retain(|it| !(it.name == name && is_its(it)));
+    let (note, written) = index.amend(catalog, write).await?;
+    Ok((note, Arc::unwrap_or_clone(written)))
+}
+
+/// Notes that `name` is kept with the mark that its tag has in `table`.
+async fn confirm(catalog: &Catalog, index: &Index, table: &Table, name: &str) -> Result<()> {
+    let Some((id, mark)) = tagged_snapshot(table, name).zip(mark_in(table, name)) else {
+        return Ok(());
+    };
+    let write = |stored: &mut Registration| {
+        let marked = stored.notes.tags_on(name, id).filter(|it| it.mark == Some(mark));
+        if let Some(&note) = marked.max_by_key(|it| it.holds_by_name) {
+            stored.notes.keep(name, note);
+        }
+        Ok(())
+    };
+    index.amend(catalog, write).await.map(drop)
 }
 
 fn mark_in(table: &Table, name: &str) -> Option<TagMark> {
     table.refs.get(name).and_then(TagMark::of)
 }
 
-/// Without an `index`, the consent of a dropped one counts.
+/// The catalog that takes our commits to `table`. Without an `index`, the consent of a dropped one counts.
 async fn require_consent(
     catalog: &Catalog,
     table: &Table,
@@ -200,20 +178,32 @@ async fn require_consent(
     consenting(catalog, table, indexes.iter().map(|index| &**index))
 }
 
-/// Fails if [`keep`] would find that `name` is taken, or that it may not commit. It changes nothing.
+/// Whether the tag `name` is served already. If not, [`keep`] will give it the snapshot's present definition.
+/// Fails if it would not, or would find that the name is taken or its tag cannot be set. It changes nothing.
 pub async fn require_keepable(
     catalog: &Catalog,
     table: &Table,
     name: &str,
     snapshot_id: i64,
-) -> Result<()> {
-    let index = match Index::find(catalog, table.clone()).await? {
-        Standing::Owns(index) => Some(index),
-        Standing::Unindexed | Standing::CopyOf(_) => None,
+) -> Result<bool> {
+    let Standing::Owns(index) = Index::find(catalog, table.clone()).await? else {
+        return Err(Error::NotIndexed(table.name.clone().into()));
     };
-    require_consent(catalog, table, index.as_deref()).await?;
-    index.map(|index| meant_by(&index, name, Some(snapshot_id))).transpose()?;
-    require_free(table, name, snapshot_id)
+    meant_by(&index, name, Some(snapshot_id))?;
+    check(catalog, &index, name, snapshot_id).await?;
+    let log = Versions::load(&index.state, &index.store).await?;
+    let is_served = index.served_tag(&log, name).is_some();
+    let notes = index.registration.notes.tags_on(name, snapshot_id);
+    let present = index.present_note(&log, snapshot_id).and_then(|it| it.definition);
+    if !is_served
+        && notes.filter(|it| it.holds_by_name || it.is_kept).any(|it| it.definition != present)
+    {
+        return Err(Error::Invalid(format!(
+            "`{name}` was kept with an earlier definition, and its tag was lost: `lakepin keep` brings it \
+             back for --ref, and its --release frees the name"
+        )));
+    }
+    Ok(is_served)
 }
 
 /// The `wanted` snapshot. A `name` whose tag was [lost](Index::lost_tags) can get only its own back.
@@ -282,53 +272,70 @@ async fn set_tag(
     Ok(table)
 }
 
-/// Removes one of the [`kept`] tags, so that its snapshot may expire, or forgets a
-/// [lost](Index::lost_tags) one. Returns its snapshot.
+/// Ends the notes of a name, and returns its snapshot. If lakepin may commit, it also removes the tag, so that
+/// the snapshot may expire.
 pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64> {
+    release_with(catalog, table, name, false).await
+}
+
+/// The same. A user who `needs_no_witness` vouches that the catalog is no clone, whose release would end its
+/// original's note.
+pub async fn release_with(
+    catalog: &Catalog,
+    table: &Table,
+    name: &str,
+    needs_no_witness: bool,
+) -> Result<i64> {
     let index = match Index::find(catalog, table.clone()).await? {
         Standing::Owns(index) => Some(*index),
         _ => None,
     };
-    let tagged = kept(table).into_iter().find(|tag| tag.name == name).map(|tag| tag.snapshot_id);
-    let noted = index.iter().flat_map(Index::owed_tags).find(|it| it.0 == name).map(|it| it.1);
-    let Some(snapshot_id) = tagged.or(noted) else {
+    let tagged = tagged_snapshot(table, name).filter(|_| !is_our_name(name));
+    let notes = index.iter().flat_map(|it| it.registration.notes.tags.get(name)).flatten();
+    let noted = notes.filter(|it| it.holds_by_name || it.is_kept).max_by_key(|it| it.is_kept);
+    let Some(snapshot_id) = tagged.or(noted.map(|it| it.snapshot_id)) else {
         return Err(Error::NoSuchSnapshot(format!("{} keeps no `{name}`", table.name)));
     };
-    let mut after = None;
-    if tagged.is_some() {
-        let catalog = &require_consent(catalog, table, index.as_ref()).await?;
-        if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
-            // Earlier indexers can make this fail, and a release that is refused must leave the tag.
-            index.store_upgrade(catalog).await?;
+    // The upgrade gives a note to a tag that has had none.
+    let noting = index.as_ref().filter(|it| noted.is_some() || it.awaits_upgrade());
+    if let Some(index) = noting {
+        require_own(catalog, index).await?;
+        // Earlier indexers can make this fail, and a release that is refused must leave the tag.
+        index.store_upgrade(catalog).await?;
+        // A clone's marked tag is marked in its original too, where it needs no note.
+        if !needs_no_witness && index.by_mark(name).is_none() {
+            require_same_catalog(catalog, index).await?;
         }
-        // The name is owed for as long as its tag may be there.
-        after = Some(remove_tag(catalog, table, name).await?);
     }
-    if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
-        let forgive = |stored: &mut Registration| {
-            forget_elsewhere(stored, index, name);
-            if index.is_bound() {
-                owe(stored, name, None);
-            } else {
-                let owed = index.owed_tags().into_iter().filter(|it| it.0 == name);
-                let release =
-                    |(_, id)| DoneElsewhere::new(name, id, after.as_ref(), index.address());
-                stored.notes.released_elsewhere.extend(owed.map(release));
-                stored.notes.released_elsewhere.dedup();
-            }
-            stored.notes.forget_idle_releases();
-            Ok(())
-        };
-        match index.amend(catalog, forgive).await {
-            // The tag has gone, and an index that was dropped meanwhile owes nothing.
-            Err(Error::NotIndexed(_)) if after.is_some() => return Ok(snapshot_id),
-            outcome => outcome?,
-        };
-        // Another command may have kept the name again in between.
-        let now = reloaded(catalog, table).await?;
-        if let Some(tag) = now.refs.get(name).filter(|it| !it.is_branch()) {
-            confirm(catalog, index, &now, true, name, tag.snapshot_id, None).await?;
+    let committing = match require_consent(catalog, table, index.as_ref()).await {
+        Err(why) if noting.is_none() => {
+            let remedy = format!("lakepin cannot remove the tag `{name}`, so use an engine: {why}");
+            return Err(Error::Invalid(remedy));
         }
+        consent => consent.ok().filter(|_| tagged.is_some()),
+    };
+    let mut is_gone = tagged.is_none();
+    if let Some(committing) = &committing {
+        // The name is kept for as long as its tag may be there, unless the catalog never takes our commits.
+        match remove_tag(committing, table, name).await {
+            Err(Error::Lake(LakeError::Denied(_))) if noting.is_some_and(|it| !it.may_commit()) => {
+            }
+            outcome => is_gone = outcome.map(|_| true)?,
+        }
+    }
+    let Some(index) = noting else { return Ok(snapshot_id) };
+    let end = |stored: &mut Registration| {
+        stored.notes.release(name);
+        Ok(())
+    };
+    match index.amend(catalog, end).await {
+        // The tag has gone, and an index that was dropped meanwhile keeps nothing.
+        Err(Error::NotIndexed(_)) if is_gone => return Ok(snapshot_id),
+        outcome => outcome?,
+    };
+    if is_gone {
+        // Another command may have kept the name again in between.
+        confirm(catalog, index, &reloaded(catalog, table).await?, name).await?;
     }
     Ok(snapshot_id)
 }

@@ -6,7 +6,6 @@ pub(crate) mod choosing;
 pub(crate) mod create;
 pub(crate) mod deciding;
 pub(crate) mod dropping;
-pub(crate) mod inheriting;
 pub(crate) mod keep;
 pub(crate) mod orphans;
 pub(crate) mod purging;

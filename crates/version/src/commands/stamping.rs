@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
 use crate::commits::{commit_guarded, erase, last_pair, retire, retire_guard, unmoved};
@@ -120,27 +119,6 @@ pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registratio
         found.leave_pointer(catalog).await;
     }
     Ok(found.registration.id == index.id)
-}
-
-/// Whether the catalog takes a commit to `table` that leaves it as it is. The caller must have the consent.
-pub(crate) async fn takes_commits(catalog: &Catalog, table: &Table) -> Result<bool> {
-    let key = format!("{}trial", properties::PREFIX);
-    let updates = &[
-        TableUpdate::SetProperties { updates: [(key.clone(), "true".into())].into() },
-        TableUpdate::RemoveProperties { removals: vec![key] },
-    ];
-    let commit = || async move {
-        let mut tries = 0;
-        loop {
-            tries += 1;
-            let base = reloaded(catalog, table).await?;
-            match catalog.commit(&base, Vec::new(), updates.to_vec()).await {
-                Err(error) if is_worth_another_try(&error, tries) => {}
-                outcome => return outcome.map(drop),
-            }
-        }
-    };
-    unless_denied(commit).await
 }
 
 /// Says whether the `commit` was made.

@@ -223,12 +223,13 @@ impl Follower {
         Ok(has_changed)
     }
 
-    /// Whether the registry has been read since the tag `name` was set, if there is one. An earlier
-    /// one may give it a definition that it does not keep.
+    /// Whether no later registry could give the tag `name` another definition, if there is such a tag.
+    /// That takes a mark, since a note changes without a commit, and one read since the tag was set.
     pub fn has_state_for(&self, name: &str) -> bool {
         let tag = |table: &Table| table.refs.get(name).filter(|it| !it.is_branch()).cloned();
         let before = self.reads.table_before_state.lock().as_ref().and_then(tag);
-        before == tag(&self.latest.borrow().table)
+        let index = self.latest.borrow();
+        before == tag(&index.table) && (before.is_none() || index.by_mark(name).is_some())
     }
 
     fn source(&self) -> Arc<RegistryView> {

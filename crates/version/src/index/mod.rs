@@ -69,6 +69,11 @@ impl Index {
         self.registration.definition(id, &self.address)
     }
 
+    /// The same with a later `registration`.
+    pub(crate) fn with_registration(&self, registration: &Registration) -> Self {
+        Self { registration: Arc::new(registration.clone()), ..self.clone() }
+    }
+
     /// The definition that was asked for last.
     pub fn latest(&self) -> &Definition {
         let latest = self.registration.latest();

@@ -1,7 +1,6 @@
 //! Reads what a table no longer shows, but its metadata log still leads to.
 
 use futures::{StreamExt, stream};
-use iceberg::spec::TableMetadata;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 
@@ -13,31 +12,6 @@ const PARALLEL_READS: usize = 4;
 /// The stamp of `table`, or else the one that a `CREATE OR REPLACE` has removed.
 pub(crate) async fn last_stamp(table: &Table) -> Result<Option<ObjectId>> {
     last_shown(table, properties::stamp).await
-}
-
-/// The oldest state of `table` since which its metadata log shows no property of an index, and none that
-/// would have kept an index from committing.
-pub(crate) async fn unindexed_since(table: &Table) -> Result<Option<TableMetadata>> {
-    let mut files = table.metadata.metadata_log().iter().rev();
-    let (mut oldest, mut next) = (None, TableMetadata::clone(&table.metadata));
-    let may_be_indexed = |metadata: &TableMetadata| {
-        let mut then = table.clone();
-        then.metadata = metadata.clone().into();
-        then.deletes_metadata_files()
-            || metadata.properties().keys().any(|key| key.starts_with(properties::PREFIX))
-    };
-    while !may_be_indexed(&next) {
-        oldest = Some(next);
-        let Some(file) = files.next() else { break };
-        next = match table.earlier_metadata(&file.metadata_file).await {
-            Ok(metadata) => metadata,
-            Err(error) if error.is_transient() && !error.is_out_of_reach() => {
-                return Err(error.into());
-            }
-            Err(_) => break,
-        };
-    }
-    Ok(oldest)
 }
 
 /// What `look` finds in `table`, or else in the newest of its earlier metadata files where it finds anything.

@@ -56,7 +56,7 @@ pub enum Resolution {
     BeforeIndex,
     /// For `Protected`, of a retained snapshot.
     Protected(Protection),
-    /// For `Ref`: nothing shows which definition the tag has.
+    /// For `Ref`: the tag was not kept, so nothing shows which definition it has.
     UnknownDefinition,
 }
 

@@ -8,12 +8,12 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::index::as_of::head_at;
 use crate::index::resolution::{Resolution, WantedSnapshot};
-use crate::index::tags::{Tag, TagReader};
 use crate::metadata::tags::{is_our_name, tagged_snapshot};
 use crate::rules::lineage::Lineage;
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::state::IndexState;
+use crate::stored::tag_notes::TagNote;
 
 /// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
 pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolution> {
@@ -76,7 +76,7 @@ fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Resolution 
         }
         WantedSnapshot::Ref(name) => {
             match tagged_snapshot(table, name).filter(|_| !is_our_name(name)) {
-                Some(id) => by_tag(index, lineage, id, TagReader::new(index, log).tag(name)),
+                Some(id) => by_tag(index, lineage, id, index.served_tag(log, name)),
                 None => by_ref(index, lineage, name),
             }
         }
@@ -93,23 +93,21 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
     let Some(id) = table.refs.get(name).map(|found| found.snapshot_id).or(implicit) else {
         // An expiry that raced with `keep` takes the tag with its snapshot.
         let is_lost = |(owed, id)| owed == name && exact(index, lineage, id) == Resolution::Expired;
-        let is_lost = !index.has_older_table() && index.owed_tags().into_iter().any(is_lost);
+        let is_lost = !index.has_older_table() && index.lost_tags().into_iter().any(is_lost);
         return if is_lost { Resolution::Expired } else { Resolution::Unknown };
     };
     exact(index, lineage, id)
 }
 
-fn by_tag(index: &Index, lineage: Lineage<'_>, id: i64, tag: Tag) -> Resolution {
-    match (tag, exact(index, lineage, id)) {
+fn by_tag(index: &Index, lineage: Lineage<'_>, id: i64, note: Option<TagNote>) -> Resolution {
+    match (note, exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
-        (Tag::Noted(note), _) => {
+        (Some(note), _) => {
             let version = lineage.log.version_for(&note, lineage.table);
             version.map_or(Resolution::NotIndexedYet(id), Resolution::Root)
         }
-        (Tag::New(_), resolution) | (Tag::InDoubt, resolution @ Resolution::BeforeIndex) => {
-            resolution
-        }
-        (Tag::InDoubt, _) => Resolution::UnknownDefinition,
+        (None, Resolution::BeforeIndex) => Resolution::BeforeIndex,
+        (None, _) => Resolution::UnknownDefinition,
     }
 }
 

@@ -4,13 +4,11 @@ use std::collections::HashSet;
 
 use iceberg::spec::Snapshot;
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
 
 use crate::error::Result;
 use crate::index::Index;
-use crate::index::tags::{Tag, TagReader};
 use crate::metadata::snapshots::oldest_first;
-use crate::metadata::tags::{KeptTag, kept};
+use crate::metadata::tags::kept;
 use crate::stored::definition::Definition;
 use crate::stored::log::versions::Versions;
 use crate::stored::tag_notes::TagNote;
@@ -27,27 +25,11 @@ pub struct Lacking<'a> {
 }
 
 impl Index {
-    /// The names that [`keep`](crate::keep) has confirmed and nobody has released, with their snapshots.
-    pub(crate) fn owed_tags(&self) -> Vec<(&str, i64)> {
-        let notes = &self.registration.notes;
-        let noted = notes.all_tags().filter(|(_, note)| note.is_kept);
-        let others =
-            notes.kept_elsewhere.iter().filter(|it| it.holds_for(&self.table, self.address()));
-        let others = others.map(|it| (&*it.name, it.snapshot_id));
-        let is_released = |&(name, id): &(&str, i64)| {
-            let mut releases = notes.released_elsewhere.iter();
-            releases.any(|it| it.is_of(name, id) && it.holds_for(&self.table, self.address()))
-        };
-        let all = noted.map(|(name, note)| (name, note.snapshot_id)).chain(others);
-        all.filter(|it| !is_released(it)).unique().collect()
-    }
-
-    /// Those whose tags the table has lost. It may still have their snapshots.
+    /// The names that are [kept](crate::keep), but whose tags the table has lost, with their snapshots.
+    /// It may still have those.
     pub fn lost_tags(&self) -> Vec<(&str, i64)> {
-        self.owed_tags()
-            .into_iter()
-            .filter(|(name, _)| !self.table.refs.contains_key(*name))
-            .collect()
+        let kept = self.registration.notes.kept_names().into_iter();
+        kept.filter(|(name, _)| !self.table.refs.contains_key(*name)).collect()
     }
 
     /// The definition that served when `snapshot` was the head.
@@ -59,52 +41,10 @@ impl Index {
         id.and_then(|id| self.known(id)).unwrap_or_else(|| self.definition())
     }
 
-    /// All the definitions that have served `snapshot`.
-    pub(crate) fn definitions_of(&self, snapshot: &Snapshot) -> Vec<ObjectId> {
-        let (notes, metadata) = (&self.registration.notes, &self.table.metadata);
-        let mut all = notes.definitions_of(metadata, snapshot);
-        let last = notes.unconfirmed(self.state.current, self.state.generation);
-        if last.is_some_and(|it| it.since.followers(metadata)(snapshot)) {
-            all.clear();
-        }
-        all.push(self.definition_at(snapshot).id);
-        all
-    }
-
-    /// The engines' tags on the head, which are refused once `next` has taken over from the definition
-    /// that serves.
-    pub fn tags_ended_by(&self, next: &Definition) -> Vec<String> {
-        let Self { table, .. } = self;
-        let is_ended = |tag: &KeptTag| {
-            table.metadata.current_snapshot().is_some_and(|head| {
-                head.snapshot_id() == tag.snapshot_id
-                    && self.mark_of(&tag.name).is_none()
-                    && self
-                        .registration
-                        .notes
-                        .tags_on(&tag.name, tag.snapshot_id)
-                        .all(|it| it.gives_way || it.mark.is_some())
-                    && !self.definition().answers_like(next, &table.metadata, head)
-            })
-        };
-        kept(table).into_iter().filter(is_ended).map(|tag| tag.name).collect()
-    }
-
-    /// The tags on the head that are refused since they are older than the index.
-    pub fn inherited_tags(&self) -> Vec<String> {
-        let is_inherited = |tag: &KeptTag| {
-            let notes = self.registration.notes.tags_on(&tag.name, tag.snapshot_id);
-            Some(tag.snapshot_id) == self.table.metadata.current_snapshot_id()
-                && notes.map(|it| it.definition).all_equal_value() == Ok(None)
-        };
-        kept(&self.table).into_iter().filter(is_inherited).map(|tag| tag.name).collect()
-    }
-
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
     pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
-        let tags = TagReader::new(self, log).all();
-        let unserved = |(_, tag): (String, Tag)| {
-            let note = tag.note()?;
+        let tags = self.served_tags(log);
+        let unserved = |(_, note): (String, TagNote)| {
             let TagNote { snapshot_id, schema_id, .. } = note;
             let lacking =
                 Lacking { snapshot_id, definition: self.known(note.definition?)?, schema_id };

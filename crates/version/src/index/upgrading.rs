@@ -6,11 +6,15 @@
 //! 1. Once no earlier indexer is left, the state file gets today's format. That stops any that comes back.
 //! 2. One write of the registry makes all [other changes](upgraded), and notes that they were made.
 
+pub(crate) mod tags;
+
 use lakepin_lake::Catalog;
 
 use crate::error::Result;
 use crate::index::Index;
+use crate::index::upgrading::tags::EarlierRule;
 use crate::storage::upgrade::{self, Occasion};
+use crate::stored::log::versions::Versions;
 use crate::stored::registry::{Registration, Registry};
 
 impl Index {
@@ -50,9 +54,10 @@ impl Index {
         if index.registration.id != id {
             return Err(self.gone());
         }
+        let log = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
         let change = |_: &mut Registry, stored: &mut Registration| {
             if !stored.is_of_format_7 {
-                *stored = upgraded(stored.clone());
+                *stored = upgraded(&index.with_registration(stored), &log);
             }
             Ok(())
         };
@@ -60,7 +65,10 @@ impl Index {
     }
 }
 
-/// A registration of format 5 as one of format 7. An address that is not bound stores only its notes.
-fn upgraded(old: Registration) -> Registration {
-    Registration { is_of_format_7: true, ..old }
+/// The registration of an `index` with this `log` in format 7. An address that is not bound stores only
+/// its notes.
+fn upgraded(index: &Index, log: &Versions) -> Registration {
+    let mut new = Registration { is_of_format_7: true, ..Registration::clone(&index.registration) };
+    EarlierRule::new(index, log).write_down(&mut new.notes);
+    new
 }

@@ -50,7 +50,6 @@ pub(super) fn with_due_notes(
     if index.is_bound() && index.withheld() == Some(Withheld::OldTrino) {
         noted.binding.commits = Consent::Suspended;
     }
-    noted.notes.settle(&index.table, &address, index.is_bound());
     if noted.notes.confirm(index.state.current, index.state.generation) {
         correct(index, &mut noted.notes, log, None);
     }

@@ -190,11 +190,15 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
             && note.mark != Some(TagMark::PLAIN)
             && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
     };
-    // A tag without a mark of its own may be refused for what any note of its name says.
-    let may_be_own = |name: &str, note: &TagNote| {
-        let own_mark = |mark: Option<TagMark>| mark.filter(|it| *it != TagMark::PLAIN);
-        tagged_snapshot(table, name) == Some(note.snapshot_id)
-            && own_mark(TagMark::of(&table.refs[name])) == own_mark(note.mark)
+    let own_mark = |mark: Option<TagMark>| mark.filter(|it| *it != TagMark::PLAIN);
+    let is_needed = |name: &str, note: &TagNote| {
+        if tagged_snapshot(table, name) != Some(note.snapshot_id) {
+            return note.is_kept && note.gone_at_ms.is_none() && !is_implied(note);
+        }
+        match own_mark(TagMark::of(&table.refs[name])) {
+            Some(mark) if note.mark == Some(mark) => !is_implied(note),
+            mark => note.holds_by_name || (!index.is_of_format_7 && mark == own_mark(note.mark)),
+        }
     };
     let mut record = index.clone();
     record.notes.planners.clear();
@@ -203,8 +207,9 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     record.notes.released_elsewhere.clear();
     record.notes.announced = None;
     record.notes.retain_tags(|name, note| {
-        let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
-        (is_coming || may_be_own(name, note)) && !is_implied(note)
+        let stays = is_needed(name, note);
+        note.gone_at_ms = None;
+        stays
     });
     record
 }

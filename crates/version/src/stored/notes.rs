@@ -7,7 +7,6 @@ use std::sync::Arc;
 use iceberg::spec::{Snapshot, TableMetadata};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::lag::SeenTable;
@@ -43,10 +42,10 @@ pub struct Notes {
     /// For each address that is not bound, the definitions with the columns that were noted there.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns: BTreeMap<String, Vec<Arc<Definition>>>,
-    /// The names that `keep` has confirmed at addresses that are not bound.
+    /// The names that earlier releases have kept at addresses that are not bound. The upgrade empties it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) kept_elsewhere: Vec<DoneElsewhere>,
-    /// The names that were released at such addresses, and may still be owed to others.
+    /// Likewise, those that they have released there.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) released_elsewhere: Vec<DoneElsewhere>,
 }
@@ -60,23 +59,6 @@ pub(crate) struct DoneElsewhere {
     pub table: Option<SeenTable>,
     /// The command's address, and those at which that table has been seen.
     pub addresses: BTreeSet<String>,
-}
-
-impl DoneElsewhere {
-    pub fn new(name: &str, snapshot_id: i64, after: Option<&Table>, address: &str) -> Self {
-        let (table, addresses) = (after.map(SeenTable::of), [address.to_owned()].into());
-        Self { name: name.to_owned(), snapshot_id, table, addresses }
-    }
-
-    pub fn is_of(&self, name: &str, snapshot_id: i64) -> bool {
-        self.name == name && self.snapshot_id == snapshot_id
-    }
-
-    /// Whether it was done to `table` at `address`.
-    pub fn holds_for(&self, table: &Table, address: &str) -> bool {
-        self.addresses.contains(address)
-            || self.table.as_ref().is_some_and(|it| it.is_logged_by(table))
-    }
 }
 
 /// The moment from which a definition served, or at which it served an earlier snapshot too.
@@ -144,36 +126,38 @@ impl Notes {
         });
     }
 
-    /// The names that `keep` has confirmed at any address, with their snapshots.
+    /// The note that holds for any tag `name` on a snapshot. Copies of the registry may disagree on it.
+    pub fn by_name(&self, name: &str, id: i64) -> Option<TagNote> {
+        let mut notes = self.tags_on(name, id).filter(|note| note.holds_by_name);
+        notes.next().filter(|first| notes.all(|it| it.definition == first.definition)).copied()
+    }
+
+    /// Adds `note` as the one that holds for any tag `name` on its snapshot.
+    pub(crate) fn give_name(&mut self, name: &str, note: TagNote) -> &mut TagNote {
+        let others = self.tags.get_mut(name).into_iter().flatten();
+        others.for_each(|it| it.holds_by_name &= it.snapshot_id != note.snapshot_id);
+        let stored = self.add_tag(name, note);
+        stored.holds_by_name = true;
+        stored
+    }
+
+    /// The same, and it becomes the one that the name is kept with.
+    pub(crate) fn keep(&mut self, name: &str, note: TagNote) {
+        self.tags.get_mut(name).into_iter().flatten().for_each(|it| it.is_kept = false);
+        self.give_name(name, note).is_kept = true;
+    }
+
+    /// Ends the notes of `name`. They stay for their marks, and so that no older copy brings them back.
+    pub(crate) fn release(&mut self, name: &str) {
+        for note in self.tags.get_mut(name).into_iter().flatten() {
+            (note.holds_by_name, note.is_kept) = (false, false);
+        }
+    }
+
+    /// The names that `keep` has confirmed and nobody has released, with their snapshots.
     pub(crate) fn kept_names(&self) -> BTreeSet<(&str, i64)> {
-        let noted = self.all_tags().filter(|(_, note)| note.is_kept);
-        let others = self.kept_elsewhere.iter().map(|it| (&*it.name, it.snapshot_id));
-        noted.map(|(name, note)| (name, note.snapshot_id)).chain(others).collect()
-    }
-
-    /// Forgets the releases of names that are owed to nobody.
-    pub(crate) fn forget_idle_releases(&mut self) {
-        let mut releases = std::mem::take(&mut self.released_elsewhere);
-        let owed = self.kept_names();
-        releases.retain(|it| owed.contains(&(&*it.name, it.snapshot_id)));
-        self.released_elsewhere = releases;
-    }
-
-    /// Notes which of the deeds elsewhere `table` at `address` has had, since its metadata log forgets. A
-    /// release that has reached an address that `is_bound` counts as if it had been made there.
-    pub(crate) fn settle(&mut self, table: &Table, address: &str, is_bound: bool) {
-        let all = self.kept_elsewhere.iter_mut().chain(&mut self.released_elsewhere);
-        for done in all.filter(|it| it.holds_for(table, address)) {
-            done.addresses.insert(address.to_owned());
-        }
-        let is_ours = |it: &DoneElsewhere| is_bound && it.addresses.contains(address);
-        for DoneElsewhere { name, snapshot_id, .. } in
-            self.released_elsewhere.extract_if(.., |it| is_ours(it))
-        {
-            let notes = self.tags.get_mut(&name).into_iter().flatten();
-            notes.for_each(|note| note.is_kept &= note.snapshot_id != snapshot_id);
-            self.kept_elsewhere.retain(|it| !(it.is_of(&name, snapshot_id) && is_ours(it)));
-        }
+        let kept = self.all_tags().filter(|(_, note)| note.is_kept);
+        kept.map(|(name, note)| (name, note.snapshot_id)).collect()
     }
 
     /// Every note of a tag, with its name.
@@ -185,19 +169,6 @@ impl Notes {
     pub fn definition_at(&self, table: &TableMetadata, snapshot: &Snapshot) -> Option<ObjectId> {
         let (first, later) = self.takeovers.split_first()?;
         Some(later.iter().rfind(|it| it.claims(table, snapshot)).unwrap_or(first).definition)
-    }
-
-    /// All the definitions that have served `snapshot`: its first, and those that took it over as the head.
-    pub(crate) fn definitions_of(
-        &self,
-        table: &TableMetadata,
-        snapshot: &Snapshot,
-    ) -> Vec<ObjectId> {
-        let Some((first, later)) = self.takeovers.split_first() else { return Vec::new() };
-        let named = later.iter().filter(|it| it.snapshot_ids.contains(&snapshot.snapshot_id()));
-        let is_corrected = named.clone().next().is_some_and(|it| it.since == Since::NEVER);
-        let born = later.iter().rfind(|it| it.since.followers(table)(snapshot)).unwrap_or(first);
-        named.chain((!is_corrected).then_some(born)).map(|it| it.definition).collect()
     }
 
     /// The last takeover that is no mere correction.

@@ -1,7 +1,6 @@
 //! What the registry says of one tag. A name on a snapshot can be several tags in turn, and a restore may
 //! bring any of them back, so each has a note of its own.
 
-use iceberg::spec::SnapshotReference;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +16,10 @@ pub struct TagNote {
     /// The schema of its version, once that must stay. It can be read with this one and its snapshot's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schema_id: Option<i32>,
-    /// Whether `keep` has asked for the tag, and has not released it.
+    /// Whether it holds for any tag of its name on its snapshot. If not, only its mark leads to it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_by_name: bool,
+    /// Whether it is the last that `keep` has confirmed for its name, which is then reported if it is lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
     /// Since when a planner has missed the tag in the table.
@@ -26,28 +28,23 @@ pub struct TagNote {
     /// A tag of `keep` bears this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) mark: Option<TagMark>,
-    /// Whether it gives way when its snapshot gets another definition. Those of earlier releases do so
-    /// only once their tags have gone.
+    /// Whether release 0.5.0 let it give way when its snapshot got another definition.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) gives_way: bool,
 }
 
 impl TagNote {
-    /// The note of a tag that has just been seen.
+    /// A note that holds for no tag yet.
     pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {
-        Self { definition: Some(definition), gives_way: false, ..Self::in_doubt(snapshot_id) }
-    }
-
-    /// The note of a tag that another index may have served.
-    pub(crate) fn in_doubt(snapshot_id: i64) -> Self {
         Self {
             snapshot_id,
-            definition: None,
+            definition: Some(definition),
             schema_id: None,
+            holds_by_name: false,
             is_kept: false,
             gone_at_ms: None,
             mark: None,
-            gives_way: true,
+            gives_way: false,
         }
     }
 
@@ -57,17 +54,12 @@ impl TagNote {
             self.definition.map(|it| TagMark::new(name, self.snapshot_id, it, self.schema_id));
         Self {
             mark: self.mark.or(mark),
+            holds_by_name: false,
             is_kept: false,
             gone_at_ms: None,
             gives_way: false,
             ..self
         }
-    }
-
-    /// Whether an engine has moved its tag, and left the mark on it.
-    pub(crate) fn has_moved_to(&self, tag: &SnapshotReference) -> bool {
-        self.snapshot_id != tag.snapshot_id
-            && self.mark.is_some_and(|it| it != TagMark::PLAIN && Some(it) == TagMark::of(tag))
     }
 
     /// Whether one note does for both tags.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use iceberg::spec::SnapshotRetention;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Catalog, FileLook, Table};
 use lakepin_version::*;
@@ -111,26 +110,16 @@ impl Invariants {
         let mut tagged = HashMap::new();
         let mut unbound = HashSet::new();
         for KeptTag { name, snapshot_id, .. } in kept(&table) {
-            let version = |wanted| match now(resolve(&loaded, &wanted)) {
-                Ok(Resolution::Root(it)) => Some(it.definition),
-                _ => None,
-            };
-            let is_engines =
-                table.refs[&name].retention == SnapshotRetention::Tag { max_ref_age_ms: None };
             match now(resolve(&loaded, &WantedSnapshot::Ref(name.clone()))) {
-                Ok(Resolution::Root(it)) if is_engines => {
-                    let own = version(WantedSnapshot::Exact(snapshot_id));
-                    require(
-                        own.is_none_or(|own| own == it.definition),
-                        "an engine's tag left its snapshot's definition",
-                    )?;
-                    tagged.insert(name, (it.snapshot_id, None));
+                // The simulated engines name their tags so, and nobody keeps those.
+                Ok(Resolution::Root(_) | Resolution::NotIndexedYet(_))
+                    if name.starts_with("engine-") =>
+                {
+                    return Err("a tag is served although it was never kept".into());
                 }
                 Ok(Resolution::Root(it)) => {
-                    _ = tagged.insert(name, (it.snapshot_id, Some(it.definition)))
-                }
-                Ok(Resolution::UnknownDefinition) if is_engines => {
-                    _ = tagged.insert(name, (Some(snapshot_id), None))
+                    tagged.insert(name, (Some(snapshot_id), Some(it.definition)));
+                    require(it.snapshot_id == Some(snapshot_id), "a tag has another's version")?;
                 }
                 Ok(Resolution::NotIndexedYet(_)) => _ = unbound.insert(name),
                 _ => {}

@@ -103,13 +103,6 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
             let follower =
                 Follower::open(&catalog, &catalog.listed_name(&table.name).await).await?;
             commits::announce_mode(&catalog, &follower.latest()).await;
-            for tag in follower.latest().inherited_tags() {
-                announce(format_args!(
-                    "the tag {} is older than the index, so it is searched only once `lakepin keep` \
-                     has named it, with its --snapshot",
-                    tag.escape_debug()
-                ));
-            }
             declaration.conclude(&catalog, &follower, &definition).await
         }
         IndexCommand::Alter { declaration, edits, unwitnessed } => {

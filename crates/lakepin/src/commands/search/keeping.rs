@@ -43,13 +43,14 @@ pub async fn keep(
             tag.ask_for_next(&mut snapshot, &mut sides)?;
             continue;
         }
+        let mut are_served = Vec::new();
         for Tag { table, name, snapshot, .. } in &tags {
             let checked = lakepin_version::require_keepable(catalog, table, name, snapshot.id.0);
-            checked.await.with_context(|| {
+            are_served.push(checked.await.with_context(|| {
                 format!("cannot keep snapshot {} of {}", snapshot.id, table.name)
-            })?;
+            })?);
         }
-        read.rehearse(&tags, client).await?;
+        read.rehearse(&tags, are_served[0], client).await?;
         if let Err(error) = tags[0].set(catalog).await {
             let tag = Tag { table: catalog.load(table).await?, ..tags[0].clone() };
             ensure!(tag.has_expired(), error);
@@ -158,11 +159,16 @@ impl Read {
         Ok(tags)
     }
 
-    /// A name keeps the definition that its index had, and a new one gets today's. So what was read by
+    /// A name that `is_served` keeps its definition, and any other gets its snapshot's. So what was read by
     /// a name must first prove to mean the same without it.
-    async fn rehearse(&self, tags: &[Tag], client: &mut ApiClient) -> anyhow::Result<()> {
-        let Tag { table, name, .. } = &tags[0];
-        let choice = match table.refs.contains_key(name) {
+    async fn rehearse(
+        &self,
+        tags: &[Tag],
+        is_served: bool,
+        client: &mut ApiClient,
+    ) -> anyhow::Result<()> {
+        let name = &tags[0].name;
+        let choice = match is_served {
             true => SnapshotChoice::Ref(name.clone()),
             false => SnapshotChoice::Exact(self.snapshot.id),
         };

@@ -399,8 +399,8 @@ async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark()
     let altered = moved.bind_and_alter(&["notes"]).await.id;
     moved.planner.step(false).await.unwrap();
     moved.world.set_clock();
-    moved.world.tag("paper", head);
-    moved.world.tag("draft", first);
+    moved.keep_plain("paper", head).await;
+    moved.keep_plain("draft", first).await;
     assert_eq!(definition("paper"), Ok(altered));
     moved.idle(1).await;
     assert_eq!([definition("paper"), definition("draft")], [Ok(altered), Ok(created)]);
@@ -429,8 +429,8 @@ async fn a_clones_alter_without_a_mark_leaves_the_original_its_tags() {
     world.lake.lock().manner = Manner::ReadOnly;
     let mut real = Scene::indexed(world).await;
     let head = real.publish_append().await;
-    real.world.tag("paper", head);
-    let version = real.entry(Ref("paper".into()));
+    real.keep_plain("paper", head).await;
+    let version = Ok(real.entry(Ref("paper".into())).unwrap());
     let mut clone = Scene::claiming(&real.world.with_cloned_catalog(), "clone").await;
     assert_refused(clone.try_to_alter(&["notes"]).await, UNBOUND);
     clone.planner.step(false).await.unwrap();

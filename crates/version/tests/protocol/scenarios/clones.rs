@@ -67,7 +67,7 @@ async fn the_planner_of_a_clone_at_the_same_address_costs_no_definition() {
 #[tokio::test(start_paused = true)]
 async fn a_replaced_clone_at_the_same_address_may_search_but_not_drop() {
     let (real, _) = unattended(Manner::Willing).await;
-    real.world.tag("paper", real.load().0.metadata.current_snapshot_id().unwrap());
+    real.keep_plain("paper", real.load().0.metadata.current_snapshot_id().unwrap()).await;
     let cloned = real.world.with_cloned_catalog();
     cloned.reset_properties();
     cloned.replace_table();
@@ -167,7 +167,7 @@ async fn a_clone_gives_a_kept_name_no_other_definition_after_a_restore_of_the_re
         store.storage().put(file, bytes).await.unwrap();
     }
     let clone = Scene::at(&cloned, "clone");
-    assert_refused(keep(&clone.planner.catalog, &clone.load().0, "paper", Some(id)).await, "bind");
+    assert_refused(keep(&clone.planner.catalog, &clone.load().0, "paper", Some(id)).await, UNBOUND);
     let mut real = Scene::claiming(&real.world, "").await;
     while real.planner.step(false).await.unwrap() {}
     assert_eq!(real.entry(Ref("paper".into())).unwrap().definition, altered.id);

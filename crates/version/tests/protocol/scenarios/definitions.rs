@@ -62,15 +62,16 @@ async fn an_engines_tag_never_has_two_metrics_wherever_the_planner_stalls() {
         process.strike(step, Fault::Pause);
         let tagging = async {
             sleep(Duration::from_secs(3)).await;
-            scene.world.tag("set", head);
+            scene.keep_plain("set", head).await;
             scene.entry(Ref("set".into()))
         };
         let (_, first) = tokio::join!(stalling.step(false), tagging);
         process.fates.lock().forced.clear();
         while stalling.step(false).await.unwrap() {}
         assert_eq!(scene.entry(Exact(head)).unwrap().definition, altered.id);
-        assert_eq!(scene.entry(Ref("set".into())), Err(UnknownDefinition));
-        assert!(first == old || first == Err(UnknownDefinition), "step {step}");
+        assert!(first == old || first == scene.entry(Exact(head)), "step {step}");
+        let now = scene.entry(Ref("set".into())).map(|it| it.definition);
+        assert_eq!(now, first.map(|it| it.definition), "step {step}");
     }
 }
 
@@ -174,7 +175,7 @@ async fn a_tag_on_the_head_of_an_alter_keeps_the_new_definition_when_the_log_is_
     let head = scene.publish_append().await;
     let altered = scene.alter(&["notes"]).await.id;
     scene.planner.step(false).await.unwrap();
-    scene.world.tag("paper", head);
+    scene.keep_plain("paper", head).await;
     for _ in 0..10 {
         scene.publish_append().await;
     }

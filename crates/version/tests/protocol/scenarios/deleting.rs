@@ -15,7 +15,7 @@ pub(super) fn timed_world() -> World {
 async fn condemned_after_a_backup() -> (Scene, VersionEntry, crate::world::Lake) {
     let mut scene = Scene::indexed(timed_world()).await;
     let kept = scene.publish_append().await;
-    scene.world.tag("paper", kept);
+    scene.keep_plain("paper", kept).await;
     scene.publish_append().await;
     scene.idle(5).await;
     let (version, backup) = (scene.entry(Exact(kept)).unwrap(), scene.world.lake.lock().clone());
@@ -111,7 +111,7 @@ async fn two_commits_with_one_time_are_not_taken_for_each_other() {
     // On a catalog of pointers, each commit of ours is 1 ms after the last, wherever it is made.
     let cloned = real.world.with_cloned_catalog();
     cloned.lake.lock().epoch_ms.iter_mut().for_each(|epoch_ms| *epoch_ms -= 1000);
-    real.world.tag("paper", kept);
+    real.keep_plain("paper", kept).await;
     real.planner.step(true).await.unwrap();
     let version = real.entry(Ref("paper".into())).unwrap();
     cloned.remove_refs(|name| name != "main");

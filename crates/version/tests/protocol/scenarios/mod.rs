@@ -158,6 +158,13 @@ impl Scene {
         keep(&self.planner.catalog, &self.load().0, tag, Some(id)).await.unwrap();
     }
 
+    /// Sets an engine's tag and keeps it. It ends without a mark, so only its note says what it means.
+    async fn keep_plain(&self, tag: &str, id: i64) {
+        self.world.tag(tag, id);
+        self.keep(tag, id).await;
+        self.world.tag(tag, id);
+    }
+
     /// The first alter at a new address, which is refused until that is bound too.
     async fn bind_and_alter(&self, filters: &[&str]) -> Definition {
         assert_refused(self.try_to_alter(filters).await, UNBOUND);

@@ -37,7 +37,7 @@ impl World {
 async fn with_a_kept_snapshot() -> (Scene, VersionEntry) {
     let mut scene = Scene::indexed(World::new(99)).await;
     let id = scene.publish_append().await;
-    scene.world.tag("paper", id);
+    scene.keep_plain("paper", id).await;
     scene.publish_append().await;
     scene.idle(5).await;
     let version = scene.entry(paper()).unwrap();

@@ -30,7 +30,7 @@ async fn exact_and_ref_serve_every_retained_snapshot_since_the_index() {
         ids.push(world.append());
         ids.push(scene.publish_append().await);
     }
-    world.tag("training-set", ids[2]);
+    scene.keep_plain("training-set", ids[2]).await;
     assert_eq!(scene.ask(Ref("training-set".into())), Err(NotIndexedYet(ids[2])));
     let current = scene.load().1.current;
     while scene.planner.step(false).await.unwrap() {}

@@ -32,11 +32,18 @@ fn outlast_the_log(scene: &Scene) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_engines_tag_on_the_head_of_that_alter_is_refused_until_it_is_kept() {
+async fn a_tag_that_an_engine_sets_anew_has_its_kept_definition_until_a_release() {
     for address in ["", "moved"] {
-        let (mut scene, head, [_, new]) = altered_under_a_tag(address).await;
+        let (mut scene, head, [old, new]) = altered_under_a_tag(address).await;
         let world = scene.world.clone();
         world.remove_refs(|name| name == "paper");
+        world.tag("paper", head);
+        for _ in 0..2 {
+            assert_eq!(["", "moved", "node"].map(|it| paper_at(&world, it)), [old; 3].map(Ok));
+            scene.idle(140).await;
+        }
+        let user = Scene::new(&world);
+        release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
         world.tag("paper", head);
         for _ in 0..2 {
             let answers = ["", "moved", "node"].map(|it| paper_at(&world, it));
@@ -49,29 +56,26 @@ async fn an_engines_tag_on_the_head_of_that_alter_is_refused_until_it_is_kept() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_engines_tag_is_searched_like_its_snapshot() {
+async fn an_engines_tag_has_the_definition_that_its_snapshot_had_when_it_was_kept() {
     let mut scene = Scene::indexed(timed_world()).await;
     let (older, head) = (scene.publish_append().await, scene.publish_append().await);
     let first = scene.definition().id;
-    scene.world.tag("older", older);
-    scene.world.tag("paper", head);
-    scene.idle(2).await;
-    let with_a_column = scene.alter(&["id", "notes"]).await.id;
+    scene.world.tag("unkept", head);
+    scene.keep_plain("early", head).await;
+    let second = scene.change_metric(Metric::L2).await.id;
     scene.planner.step(false).await.unwrap();
-    assert_eq!(paper_at(&scene.world, "node"), Ok(with_a_column));
-
-    scene.publish_append().await;
-    let last = scene.change_metric(Metric::L2).await.id;
-    scene.planner.step(false).await.unwrap();
-    let later = scene.publish_append().await;
-    scene.world.tag("later", later);
-    let definitions = |scene: &Scene| {
-        ["older", "paper", "later"].map(|it| scene.entry(Ref(it.into())).map(|it| it.definition))
-    };
-    assert_eq!(definitions(&scene), [first, with_a_column, last].map(Ok));
-    scene.world.move_main(older);
-    scene.planner.step(false).await.unwrap();
-    assert_eq!(definitions(&scene), [Err(UnknownDefinition), Ok(with_a_column), Ok(last)]);
+    scene.keep_plain("late", head).await;
+    scene.keep_plain("older", older).await;
+    for moves_main in [false, true] {
+        if moves_main {
+            scene.world.move_main(older);
+            scene.planner.step(false).await.unwrap();
+        }
+        scene.idle(600).await;
+        let found = ["unkept", "early", "late", "older"]
+            .map(|it| scene.entry(Ref(it.into())).map(|it| it.definition));
+        assert_eq!(found, [Err(UnknownDefinition), Ok(first), Ok(second), Ok(first)]);
+    }
 }
 
 /// W151.
@@ -103,12 +107,12 @@ async fn an_engines_tag_that_is_older_than_the_index_is_refused_until_it_is_kept
             scene.change_metric(Metric::L2).await;
         }
         let (older, head) = (scene.publish_append().await, scene.publish_append().await);
-        scene.world.tag("older", older);
-        scene.world.tag("paper", head);
+        scene.keep_plain("older", older).await;
+        scene.keep_plain("paper", head).await;
         for _ in 0..new_indexes {
             scene = with_a_new_index(scene).await;
         }
-        scene.world.tag("later", head);
+        scene.keep_plain("later", head).await;
         let of = |scene: &Scene, tag: &str| scene.entry(Ref(tag.into())).map(|it| it.definition);
         let new = scene.definition().id;
         let expected = Err(UnknownDefinition);
@@ -123,34 +127,21 @@ async fn an_engines_tag_that_is_older_than_the_index_is_refused_until_it_is_kept
 
 /// W176.
 #[tokio::test(start_paused = true)]
-async fn an_index_that_comes_back_refuses_only_the_tags_that_its_successor_has_served() {
-    check_tags_of_an_index_that_comes_back(true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn it_also_refuses_those_that_its_planner_had_not_seen() {
-    check_tags_of_an_index_that_comes_back(false).await;
-}
-
-async fn check_tags_of_an_index_that_comes_back(was_seen: bool) {
+async fn an_index_that_comes_back_serves_only_the_tags_that_were_kept_with_it() {
     let mut scene = Scene::indexed(timed_world()).await;
     let index = Some(scene.definition().id);
     let own = scene.change_metric(Metric::L2).await.id;
     let (older, _) = (scene.publish_append().await, scene.publish_append().await);
-    scene.world.tag("older", older);
-    if was_seen {
-        scene.idle(2).await;
-    }
+    scene.keep_plain("older", older).await;
     let mut scene = with_a_new_index(scene).await;
     let head = scene.publish_append().await;
-    scene.world.tag("paper", head);
+    scene.keep_plain("paper", head).await;
     let options = lakepin_version::BindOptions { index, ..Default::default() };
     lakepin_version::bind(&scene.planner.catalog, &name(), options).await.unwrap();
     let mut scene = Scene::claiming(&scene.world, "").await;
     while scene.planner.step(false).await.unwrap() {}
     let answers = ["older", "paper"].map(|it| scene.entry(Ref(it.into())).map(|it| it.definition));
-    let older = if was_seen { Ok(own) } else { Err(UnknownDefinition) };
-    assert_eq!(answers, [older, Err(UnknownDefinition)]);
+    assert_eq!(answers, [Ok(own), Err(UnknownDefinition)]);
 }
 
 /// B162.
@@ -161,12 +152,12 @@ async fn a_kept_name_that_an_engine_moves_with_its_age_is_an_engines_tag() {
     reference.snapshot_id = scene.publish_append().await;
     let update = TableUpdate::SetSnapshotRef { ref_name: "paper".into(), reference };
     scene.world.apply(&[], vec![update]).unwrap();
-    assert_eq!(paper_at(&scene.world, "node"), Ok(new));
     scene.idle(5).await;
-    assert_eq!(paper_at(&scene.world, "node"), Ok(new));
+    assert_eq!(paper_at(&scene.world, "node"), Err(UnknownDefinition));
+    keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
     scene.change_metric(Metric::Cosine).await;
     scene.planner.step(false).await.unwrap();
-    assert_eq!(paper_at(&scene.world, "node"), Err(UnknownDefinition));
+    assert_eq!(paper_at(&scene.world, "node"), Ok(new));
 }
 
 #[tokio::test(start_paused = true)]
@@ -188,52 +179,35 @@ async fn a_restored_tag_has_its_old_definition_at_any_address() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_name_that_is_kept_anew_at_an_unbound_address_changes_only_in_that_catalog() {
-    let ends = [(false, true), (true, true), (true, false)];
-    for (is_clone, (is_lost, is_released)) in iproduct!([false, true], ends) {
-        let (mut real, head, [old, new]) = altered_under_a_tag("").await;
+async fn an_unbound_address_changes_no_name() {
+    for (is_clone, is_lost) in iproduct!([false, true], [false, true]) {
+        let (real, head, [old, _]) = altered_under_a_tag("").await;
         let world = if is_clone { real.world.with_cloned_catalog() } else { real.world.clone() };
-        let user = Scene::at(&world, "user");
         if is_lost {
             world.remove_refs(|name| name == "paper");
         }
-        if is_released {
-            release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
-        }
-        keep(&user.planner.catalog, &user.load().0, "paper", Some(head)).await.unwrap();
-        let own = if is_released { new } else { old };
-        let expected = [Ok(own), Ok(if is_clone { old } else { own })];
-        assert_eq!([paper_at(&world, "user"), paper_at(&real.world, "")], expected);
-        outlast_the_log(&real);
-        real.idle(600).await;
-        assert_eq!([paper_at(&world, "user"), paper_at(&real.world, "")], expected);
+        let (user, before) = (Scene::at(&world, "user"), real.index().registration);
+        let (catalog, table) = (&user.planner.catalog, &user.load().0);
+        assert_refused(release(catalog, table, "paper").await, UNBOUND);
+        assert_refused(keep(catalog, table, "paper", Some(head)).await, UNBOUND);
+        assert_eq!((real.index().registration, &user.load().0.refs), (before, &table.refs));
+        assert!(is_lost || paper_at(&world, "user") == Ok(old));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_name_that_has_had_two_definitions_gets_the_last_or_is_refused() {
-    for (second, third) in iproduct!(["", "user"], ["", "user"]) {
-        let (mut real, head, [_, new]) = altered_under_a_tag("").await;
-        let user = Scene::at(&real.world, second);
-        release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
-        user.keep("paper", head).await;
-        let latest = real.alter(&["notes"]).await.id;
-        while real.planner.step(false).await.unwrap() {}
-        real.world.remove_refs(|name| name == "paper");
-        real.idle(600).await;
-
-        let (user, is_known) = (Scene::at(&real.world, third), [second, third] == ["", ""]);
-        let kept = keep(&user.planner.catalog, &user.load().0, "paper", None).await;
-        assert_eq!(kept.is_ok(), is_known, "{second:?} {third:?}");
-        if !is_known {
-            assert!(!user.load().0.refs.contains_key("paper"));
-            release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
-            user.keep("paper", head).await;
-        }
-        real.idle(2).await;
-        while real.planner.step(false).await.unwrap() {}
-        assert_eq!(paper_at(&real.world, "node"), Ok(if is_known { new } else { latest }));
-    }
+async fn a_lost_name_that_has_had_two_definitions_gets_the_last() {
+    let (mut real, head, [_, new]) = altered_under_a_tag("").await;
+    release(&real.planner.catalog, &real.load().0, "paper").await.unwrap();
+    real.keep("paper", head).await;
+    real.alter(&["notes"]).await;
+    while real.planner.step(false).await.unwrap() {}
+    real.world.remove_refs(|name| name == "paper");
+    real.idle(600).await;
+    keep(&real.planner.catalog, &real.load().0, "paper", None).await.unwrap();
+    real.idle(2).await;
+    while real.planner.step(false).await.unwrap() {}
+    assert_eq!(paper_at(&real.world, "node"), Ok(new));
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,4 +221,18 @@ async fn a_clone_from_before_a_tag_does_not_pass_for_its_removal() {
     Scene::claiming(&cloned, "clone").await.idle(40).await;
     real.idle(40).await;
     assert_eq!(paper_at(&real.world, ""), Ok(old));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_clone_at_the_same_address_cannot_release_a_plain_tag() {
+    let mut real = Scene::indexed(timed_world()).await;
+    let (head, kept) = (real.publish_append().await, real.definition().id);
+    real.keep_plain("paper", head).await;
+    let clone = Scene::new(&real.world.with_cloned_catalog());
+    real.publish_append().await;
+    assert_refused(
+        release(&clone.planner.catalog, &clone.load().0, "paper").await,
+        "--unwitnessed",
+    );
+    assert_eq!(paper_at(&real.world, ""), Ok(kept));
 }

@@ -121,23 +121,22 @@ async fn a_takeover_that_was_cut_short_changes_no_tag_that_a_clone_sets_meanwhil
         let clone = scene.world.with_cloned_catalog();
         let definition =
             |name: &str| Scene::at(&clone, "clone").entry(Ref(name.into())).map(|it| it.definition);
-        let tag = |name| {
+        let world = scene.world.clone();
+        let tag = async |name| {
+            Scene::new(&world).keep_plain(name, head).await;
             clone.set_clock();
             clone.tag(name, head);
             clone.set_clock();
-            (name, definition(name).ok())
+            (name, definition(name).unwrap())
         };
-        let is_unchanged = |(name, first)| {
-            definition(name).ok().zip(first).is_none_or(|(now, first)| now == first)
-        };
-        let before = tag("before");
-        assert!(before.1.is_some());
+        let is_unchanged = |(name, first)| definition(name) == Ok(first);
+        let before = tag("before").await;
         let process = scene.fallible(1);
         let mut dying = process.planner().await;
         process.strike(step, Fault::Loss);
         dying.step(false).await.ok();
         assert!(is_unchanged(before), "{step}");
-        let between = tag("between");
+        let between = tag("between").await;
         while scene.planner.step(false).await.unwrap() {}
         assert!(is_unchanged(before) && is_unchanged(between), "{step}");
     }
