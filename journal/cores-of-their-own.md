@@ -57,6 +57,7 @@ Half is far below what the short runs reach on only three cores:
 | Run | Answered |
 |---|---|
 | The short history | 88% of 7,564 |
+| The large history | 89% |
 | The full hold, beside three other tests | 83% |
 | The long outage, likewise | 75% |
 | `promises` | 81% of 425 |
@@ -65,4 +66,4 @@ Three [earlier audits](fault-testing.md), with 39 to 43%, and one long history, 
 
 ## What was checked
 
-With the binary of bb048b95, every marked test but the large history passed on three cores, most of them beside another test. The large history was not run on twelve. It had passed on ten before.
+With the binary of bb048b95, every marked test passed on three cores, most of them beside another test. The whole second phase had not yet run on 32.
