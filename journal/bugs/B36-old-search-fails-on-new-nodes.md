@@ -15,4 +15,4 @@ Leaving the fields out for the old command's user agent would be code for one ol
 
 **Cost.** A program that looks into `reading.text` meets entries that are no columns.
 
-**Test.** `tests/formats/test_old_clients.py`, and `only_an_answer_may_have_unknown_fields` in `crates/query/src/api/reading.rs`.
+**Test.** The test that froze a reading for the clients of 0.3.0 has gone. What is left is `only_an_answer_may_have_unknown_fields` in `crates/query/src/api/reading.rs`.

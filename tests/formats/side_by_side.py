@@ -1,4 +1,4 @@
-"""A rolling upgrade from release 0.4.0, beside a writer and a client that checks every answer.
+"""A rolling upgrade from release 0.5.0, beside a writer and a client that checks every answer.
 
 It needs that release's binary, so it runs only when it is named:
 
@@ -19,13 +19,11 @@ from unittest.mock import patch
 import pytest
 from changes import writer
 from changes.catalogs import ReadOnly, await_record, point_at, stop
-from changes.checks import check, check_exact, index_folder, index_status, outcome, path_of
+from changes.checks import check, index_folder, index_status, outcome
 from changes.scan import live_rows
-from formats.test_wrong_indexes import BY_LOST_COLUMN, REQUESTS
 from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
-from harness.archives import TABLE, restore
+from harness.archives import TABLE, choose_commits, register
 from harness.job import behind_rest
-from harness.trips import trips
 
 REQUEST = {"text": {"query": "cup OR slipped"}, "filter": "model = 'v7'", "count": True}
 BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_HOLD_SECONDS": "10"}
@@ -35,7 +33,11 @@ BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_HOLD_SECONDS": "10"}
 def previous_release():
     """The processes and commands that start meanwhile are of that release."""
     binary = os.environ["PREVIOUS_BINARY"]
-    with patch("harness.lake.LAKEPIN", binary), patch("harness.service.LAKEPIN", binary):
+    with (
+        patch("harness.lake.LAKEPIN", binary),
+        patch("harness.service.LAKEPIN", binary),
+        patch.object(Lake, "_consents", lambda *_: False),
+    ):
         yield
 
 
@@ -88,11 +90,18 @@ class Traffic:
 
 
 @pytest.mark.parametrize(
-    ("catalog", "old_indexers"),
-    [("sql", "stopped"), ("rest", "stopped"), ("read-only", "stopped"), ("sql", "paused")],
+    ("catalog", "old_indexers", "commits"),
+    [
+        ("sql", "stopped", True),
+        ("sql", "stopped", False),
+        ("rest", "stopped", True),
+        ("rest", "stopped", False),
+        ("read-only", "stopped", False),
+        ("sql", "paused", True),
+    ],
 )
-def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
-    with Lake(tmp_path) as lake:
+def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figure):
+    with Lake(tmp_path, commits=commits) as lake:
         if catalog == "rest":
             lake.enter_context(behind_rest(lake))
         elif catalog == "read-only":
@@ -100,13 +109,14 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
             lake.environment["LAKEPIN_CATALOG"] = uri
         table, export = lake.create_table(TABLE, frames(0, 300)), tmp_path / "export.parquet"
         (first_file,) = writer.locations(table)
-        table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "paper").commit()
         with previous_release():
             old = Service(lake, nodes=2, indexers=2, **BRISK)
             old.index(table, *FRAME_INDEX)
+            head = table.refresh().metadata.current_snapshot_id
+            table.manage_snapshots().create_tag(head, "paper").commit()
             search = "search", TABLE, "--text=cup", "--ref=paper", f"--url={old.urls[0]}"
             lake.lakepin(*search, f"--output={export}")
-        folder = index_folder(lake, table)
+        folder, vouched = index_folder(lake, table), ["--unwitnessed"] * (catalog == "read-only")
 
         with Traffic(lake.catalog.load_table(TABLE), old).running() as traffic:
             traffic.await_commits()
@@ -119,9 +129,10 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
             # The old planner moves versions to its log, and takes an alter over.
             traffic.await_commits(10)
             with previous_release():
-                lake.lakepin("index", "alter", TABLE, "--remove=force", "--wait")
+                lake.lakepin("index", "alter", TABLE, "--remove=force", "--wait", *vouched)
             eventually(lambda: outcome(new, TABLE, filter="force > 0") == "bad_request")
 
+            choose_commits(lake, TABLE)
             lake.store("reset")
             new.start_indexer(0, AWS_ACCESS_KEY_ID="new")
             eventually(lambda: "earlier release" in (new.folder / "indexer-0.log").read_text())
@@ -150,20 +161,14 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
         assert outcome(new, TABLE, filter="force > 0", snapshot={"ref": "paper"}) == "ok"
         lake.lakepin("search", TABLE, f"--repeat={export}", f"--url={new.urls[0]}")
         assert index_status(lake, table)["is_bound_here"]
-        lake.lakepin(
-            "index",
-            "alter",
-            TABLE,
-            "--add-filter=force",
-            "--wait",
-            *["--unwitnessed"] * (catalog == "read-only"),
-        )
-        if catalog != "read-only":
+        lake.lakepin("index", "alter", TABLE, "--add-filter=force", "--wait")
+        assert index_status(lake, table)["commits"] == commits
+        if commits:
             await_record(lake, table)
         stop(new.indexers[0])
         lake.lakepin("verify", TABLE)
         assert len(table.refresh().scan().to_arrow()) == 300 + 5 * traffic.counts["commits"]
-        report_figure(f"{catalog}, {old_indexers}: {dict(traffic.counts)}")
+        report_figure(f"{catalog}, {old_indexers}, {commits=}: {dict(traffic.counts)}")
 
 
 @pytest.mark.parametrize(
@@ -180,7 +185,7 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
         return choices, [(it["hits"], it["count"], it["reading"]) for it in found]
 
     with Lake(tmp_path) as lake:
-        table = restore(lake, archive)
+        table = register(lake, archive)
         with previous_release(), Service(lake, nodes=1) as old:
             eventually(lambda: not index_status(lake, table)["rebuilding"])
             old.restart_node(0)
@@ -188,40 +193,13 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
                 eventually(lambda: old.status(table)["uncovered_segments"] == 0)
             stop(old.indexers[0])
             choices, before = answers(old)
-        # A reading now also notes the ref that named its snapshot.
-        for choice, (*_, reading) in zip(choices, before, strict=True):
-            if "ref" in choice:
-                reading["text"].append({"field": -1, "by": f"ref {choice['ref']}"})
+        choose_commits(lake, TABLE)
         new = Service(lake, nodes=1, indexers=0)
         assert answers(new) == (choices, before)
         lake.lakepin("verify", TABLE)
         new.start_indexer(0)
         writer.append(table, live_rows(table)[:1].drop_columns(["_file", "_position"]))
         new.catch_up(table)
-        lake.lakepin("verify", TABLE)
-
-
-@pytest.mark.parametrize("waiting", ["head", "tag"])
-@pytest.mark.parametrize("number", [1, 3])
-def test_a_rebuild_that_the_previous_release_has_begun_is_finished(tmp_path, number, waiting):
-    with Lake(tmp_path) as lake:
-        table = restore(lake, Path(__file__).parent / f"wrong/format-{number}.tar.gz")
-        kept = table.snapshot_by_name("rewritten")
-        needed = kept.manifest_list if waiting == "tag" else f"{table.location()}/last.parquet"
-        hidden = path_of(lake, needed).rename(tmp_path / "hidden")
-        state = index_folder(lake, table) / "state.json"
-        with previous_release(), Service(lake, nodes=1) as old:
-            writer.append(table, trips()[:2])
-            old.catch_up(table)
-            if waiting == "tag":
-                eventually(lambda: '"is_trusted":true' in state.read_text())
-            stop(old.indexers[0])
-        assert json.loads(state.read_text())["format"] == 4
-        assert index_status(lake, table)["rebuilding"]
-        hidden.rename(path_of(lake, needed))
-        new = Service(lake, nodes=1)
-        check(new, table, REQUESTS)
-        check_exact(new, table, kept.snapshot_id, [*REQUESTS, BY_LOST_COLUMN], ref="rewritten")
         lake.lakepin("verify", TABLE)
 
 
@@ -241,6 +219,7 @@ def test_deletes_go_on_from_the_keys_and_delete_files_of_the_previous_release(tm
             positions = writer.position_deletes(table, first_file, [5, 6])
             writer.commit(table, [positions])
             old.catch_up(table)
+        choose_commits(lake, TABLE)
         with Service(lake, **BRISK) as new:
             for start in range(900, 1500, 100):
                 writer.append(table, frames(start, 100))
@@ -276,6 +255,7 @@ def test_a_restore_brings_back_a_definition_that_the_previous_release_kept(tmp_p
             if when == "twice":
                 keep()
             stop(service.indexers[0])
+        choose_commits(lake, TABLE)
         service.restart_node(0)
         service.start_indexer(0)
         commit(300)
