@@ -15,7 +15,7 @@ from changes.checks import (
     refusal,
 )
 from changes.slow import held_query
-from harness import FRAME_INDEX, Oracle, eventually, frames
+from harness import FRAME_INDEX, Oracle, eventually, frames, kept_tag
 
 UNCACHED = {"memory": "0", "disk": "0"}
 
@@ -86,7 +86,7 @@ def test_clean_up_leaves_what_the_retained_snapshots_need_and_no_more(own_servic
     service = own_service(LAKEPIN_HOLD_SECONDS="2", **UNCACHED)
     table = indexed_frames(service, rows=2000)
     folder, tagged = index_folder(service.lake, table), table.metadata.current_snapshot_id
-    table.manage_snapshots().create_tag(tagged, "train").commit()
+    kept_tag(service.lake, table, "train")
     for seed in range(1, 7):
         writer.commit(
             table, writer.files_of(table, frames(0, 2000, seed=seed)), writer.locations(table)
