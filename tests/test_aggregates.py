@@ -263,7 +263,8 @@ def test_the_shell_python_and_batches_give_the_same(lake, service, clips, tmp_pa
     assert [it.aggregates for it in handle.batch([request, {}])] == [expected, None]
     pages = [page.aggregates for page in handle.pages(**request, limit=3000, select=[])]
     assert pages == [expected, None]
-    assert "group_by" not in handle.export(tmp_path / "hits.parquet", **request, limit=5).query
+    with pytest.raises(lakepin.BadRequest, match="`group_by` has no place in a file of hits"):
+        handle.export(tmp_path / "hits.parquet", **request, limit=5)
     flags = [f"--url={service.urls[0]}", f"--group-by={','.join(request['group_by'])}"]
     flags += ["--aggregate=rate=avg(model = 'v7')"]
     done = lake.lakepin("search", "robots.clips", *flags, "--format=json")

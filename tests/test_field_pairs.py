@@ -73,6 +73,8 @@ def fields_for(first, first_label):
     batch["batch.resume"] = ("that of a batch on the first snapshot", {})
     window = {"by": "episode", "order": "id", "around": 1}
     mine = {"min_separation": (0.85, LIKE), "window": (window, {})}
+    # It holds only beside its own `reading`, which `test_mining_again.py` tries.
+    mine["among"] = ({"a.parquet": [1]}, LIKE)
     return {"search": search, "batch": search | batch, "mine": search | mine}
 
 
@@ -206,7 +208,7 @@ def test_no_field_is_ignored_beside_another(routes, route):
 NEVER = {
     "search": [],
     "batch": ["snapshot", "max_staleness_ms", "cursor"],
-    "mine": ["cursor", "count", "facets", "group_by", "aggregates"],
+    "mine": ["cursor", "count", "facets", "group_by", "aggregates", "among"],
 }
 
 

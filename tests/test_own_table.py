@@ -70,6 +70,13 @@ def test_csv_keeps_text_from_a_spreadsheet_and_tells_empty_from_null(search):
     assert [line[: len(start)] for line, start in zip(lines, starts, strict=True)] == starts
 
 
+def test_raw_csv_has_text_as_the_table_has(search):
+    lines = search("--select=名前", "--format=raw-csv").stdout.splitlines()
+    assert [line.split(",")[0] for line in lines[1:]] == ['"=1+1"', '"@home"', '"007"', '""', ""]
+    for form, header in [("raw-csv", '"-n"'), ("csv", '"\'-n"')]:
+        assert search("--aggregate=-n=count(*)", f"--format={form}").stdout == f"{header}\n5\n"
+
+
 def test_csv_without_hits_has_the_same_header(search):
     some, none = (search(f"--filter=id < {n}", "--select=*", "--format=csv") for n in (2, 0))
     assert list(csv.reader(io.StringIO(none.stdout))) == [

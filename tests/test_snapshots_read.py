@@ -101,7 +101,7 @@ def choices(t):
         "none": ({}, [], [2, 12], [4, 14]),
         "at_least": ({"at_least": t.old}, [f"--at-least={t.old}"], [2, 12], [4, 14]),
         "exact": ({"snapshot": t.old}, [f"--snapshot={t.old}"], [2], [3]),
-        "ref": ({"ref": "old"}, ["--ref=old"], [2], [3]),
+        "ref": ({"ref": "old"}, ["--ref=old"], [1], [3]),
         "as_of": ({"as_of": t.then}, [f"--as-of={t.then}"], [1], [3]),
         "side id": (
             {"side_snapshots": {t.side: t.old_side}},

@@ -233,6 +233,50 @@ def test_an_answer_names_the_sides_snapshot_and_that_gives_it_again(lake, servic
     assert (empty["hits"], empty["side_snapshots"]) == ([], {labels.name: None})
 
 
+def test_a_kept_name_reads_the_labels_that_were_kept_with_it(
+    lake, service, clips, labels, tmp_path
+):
+    """W231."""
+
+    def shell(command, *flags):
+        words = [command, "robots.clips", f"--url={service.urls[0]}", *flags]
+        lake.lakepin(*words, "-o", tmp_path / "out.parquet")
+        return sorted(set(pq.read_table(tmp_path / "out.parquet")["episode_id"].to_pylist()))
+
+    def episodes(result):
+        return sorted(set(result.to_arrow()["episode_id"].to_pylist()))
+
+    flags, asked = [f"--filter={labels.filter}", "--limit=1000"], {"filter": labels.filter}
+    lake.lakepin("keep", "robots.clips", "frames-only")
+    labels.relabel([1])
+    assert shell("search", *flags, "--keep=set-1") == [1]
+    (tmp_path / "out.parquet").rename(tmp_path / "first.parquet")
+    labels.relabel([2])
+    assert shell("mine", *flags, "--keep=set-2") == [2]
+    labels.relabel([3])
+
+    # The client has seen the newest labels, and must not ask for them in place of the kept ones.
+    handle = lakepin.Client(service.urls).table("robots.clips")
+    assert episodes(handle.search(**asked)) == [3]
+    for name, wanted in [("set-1", [1]), ("set-2", [2]), ("frames-only", [3]), ("main", [3])]:
+        pages = service.pages(clips, **asked, limit=20, snapshot={"ref": name})
+        assert episodes_of(*pages) == wanted
+        for command in ["search", "mine"]:
+            assert shell(command, *flags, f"--ref={name}") == wanted
+        for call in [handle.search, handle.mine]:
+            assert episodes(call(**asked, limit=1000, ref=name)) == wanted
+        assert episodes(handle.batch([asked], limit=1000, ref=name)) == wanted
+    assert episodes(handle.search(**asked)) == [3]
+    newest = {labels.name: {"ref": "main"}}
+    assert episodes(handle.search(**asked, ref="set-1", side_snapshots=newest)) == [3]
+    for name, wanted in [("set-1", [1]), ("set-2", [2]), ("frames-only", [1])]:
+        assert shell("search", f"--repeat={tmp_path}/first.parquet", f"--ref={name}") == wanted
+
+    labels.table.refresh().manage_snapshots().remove_tag("set-1").commit()
+    with pytest.raises(Refused, match=f"subquery of {labels.name}: .*tag was lost"):
+        service.search(clips, **asked, snapshot={"ref": "set-1"})
+
+
 def test_a_kept_result_follows_the_schema_the_index_and_the_time(lake, service, clips, labels):
     labels.relabel([3])
     recent = f"episode_id IN (SELECT episode FROM {labels.name} WHERE labelled_at < now())"

@@ -12,4 +12,4 @@
 
 **Cost.** One request for the status.
 
-**Tests.** `test_duplicates_among_zero_and_broken_vectors` and `test_a_new_model_becomes_the_default_and_finds_the_duplicates` in `tests/client/test_recipes.py`.
+**Tests.** `test_duplicates_among_zero_and_broken_vectors` in `tests/client/test_recipes.py`.

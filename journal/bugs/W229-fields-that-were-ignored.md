@@ -24,4 +24,6 @@
 
 **What is not refused.** A field may ask for what holds anyway, such as `exact` without a vector or `now` without `now()`. It may permit what is not needed, as `allow_partial` does in `mine`. A request with a `cursor` or a `reading` may keep the `max_staleness_ms` that chose its snapshot, which is not judged again. To refuse these would break programs that send the same fields with every query, and would change no answer.
 
+The clients ignored arguments of their own, which are [W261](W261-clients-ignored-arguments.md).
+
 **Tests.** `tests/test_field_pairs.py` sends every ordered pair of fields through each route. Leaving the first out must change the answer, unless the pair is refused or listed as moot. It fails for a field of the OpenAPI document that it lacks. Its fixed cases fail without the fix.

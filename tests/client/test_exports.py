@@ -37,7 +37,7 @@ def test_an_export_is_repeated_after_the_table_has_changed(service, table, handl
     where = MOVING.format(int(time.time()) - 1_800_000_000 - 370)
     paths = [tmp_path / f"{number}.parquet" for number in range(4)]
     near = {"like": ["frame_id = 4", "frame_id = 70"], "unlike": "frame_id = 300"}
-    handle.export(paths[0], filter=where, order_by="force", limit=10_500, count=True)
+    handle.export(paths[0], filter=where, order_by="force", limit=10_500)
     export = handle.export(paths[1], **near, max_distance=0.5, select=["frame_id"], filter=where)
     shell("--all", f"--filter={where}", "--limit=700", "--text=cup", "-o", paths[2])
     shell("--like=frame_id = 4", "-o", paths[3])
@@ -366,7 +366,7 @@ def test_an_export_is_whole_without_o_tmpfile(service, handle, tmp_path, monkeyp
 def test_other_positions_with_the_same_sum_are_other_rows():
     def digest(*positions):
         found = Digest(has_scores=False)
-        found.add(pa.table({"_file": ["a"] * len(positions), "_position": positions}))
+        found.add(pa.table({"_score": [0.0, 0.0], "_file": ["a", "a"], "_position": positions}))
         return found
 
     assert digest(0, 3) == digest(3, 0)

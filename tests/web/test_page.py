@@ -521,3 +521,37 @@ def test_a_hit_of_the_demo_plays_its_video_from_its_frame(page, tmp_path):
         assert video.evaluate("video => [video.error, video.played.start(0)]") == [None, 3]
         demo.send_signal(signal.SIGINT)
         demo.wait()
+
+
+def test_a_filters_error_shows_beside_its_box_on_a_small_phone(page, service, table):
+    """B232."""
+    page.set_viewport_size({"width": 375, "height": 553})
+    visit(page, service)
+    expect_hits(page, service, table)
+    box, alert = page.get_by_label("Filter", exact=True), page.get_by_role("alert")
+    box.fill("no_such_column = 1")
+    box.press("Enter")
+    expect(alert).to_contain_text("no_such_column")
+    expect(alert).to_be_in_viewport(ratio=1)
+    expect(box).to_be_in_viewport(ratio=1)
+    assert box.bounding_box()["y"] + box.bounding_box()["height"] <= alert.bounding_box()["y"]
+
+
+@pytest.mark.parametrize("part", ["index", "reading", "sides"])
+def test_a_link_that_was_cut_short_says_so(page, service, table, part):
+    """B232."""
+    visit(page, service, text="slipped", **{part: '{"vector":[{"col'})
+    expect(page.get_by_role("alert")).to_contain_text("The link is incomplete:it was cut short")
+    button(page, "Search the newest snapshot").click()
+    expect_hits(page, service, table, text={"query": "slipped"})
+
+
+def test_a_distance_or_a_time_that_cannot_work_gets_a_hint(page, service, table):
+    """B232."""
+    for distance, hint in [("-1", "No cosine distance is below 0"), ("1e-9", "Raise or clear")]:
+        visit(page, service, vector="frame_id = 4", max_distance=distance)
+        expect(page.locator("#progress")).to_contain_text(hint)
+    visit(page, service, snapshot="yesterday")
+    expect(page.get_by_role("alert")).to_contain_text("For a time, write its date")
+    visit(page, service, filter="captured_at > 'yesterday'")
+    expect(page.get_by_role("alert")).to_contain_text("now() - INTERVAL")

@@ -45,10 +45,13 @@ export const UNHELD = Object.fromEntries(HELD.map((name) => [name, ""]));
 
 /** `table` with the columns that could be searched when the address was copied as a link. */
 export function asLinked(table) {
-  const index = given().get("index");
-  if (!index) return table;
-  const { vector, text } = JSON.parse(index);
-  return { ...table, index: { ...table.index, vector, text } };
+  try {
+    const { vector, text } = JSON.parse(given().get("index"));
+    return { ...table, index: { ...table.index, vector, text } };
+  } catch {
+    // It is no such link, or a broken one, whose search will say so.
+    return table;
+  }
 }
 
 /** The tag that the address asks for, unless it is a link that names its own columns. */

@@ -25,6 +25,7 @@ const CODES = {
   not_found: ["Not found", "newest"],
   snapshot_abandoned: ["That snapshot was rolled back", "newest"],
   snapshot_expired: ["That snapshot is gone", "newest"],
+  broken_link: ["The link is incomplete", "newest"],
   too_large: ["The answer is too large"],
   corrupt_file: ["A file of the table is damaged"],
   archived_file: ["A file of the table is archived"],
@@ -38,6 +39,10 @@ const CODES = {
   unreachable: ["No answer", "retry"],
 };
 const REMEDIES = { retry: "Try again", newest: "Search the newest snapshot" };
+/** The Snapshot box takes whatever is no id and no time for a tag's name. */
+const NO_SUCH_TAG = /^the table has no tag or branch/;
+const TIME_HINT = ". For a time, write its date, such as 2027-01-31 12:00";
+const GAP_PX = 8;
 
 const problem = find("#problem");
 
@@ -57,6 +62,8 @@ export function showProblem(error, remedies = {}) {
   box.setAttribute("aria-invalid", "true");
   box.setAttribute("aria-describedby", problem.id);
   box.focus();
+  const covered = box.getBoundingClientRect().bottom - problem.getBoundingClientRect().top;
+  if (covered > 0) scrollBy(0, covered + GAP_PX);
 }
 
 export function clearProblem() {
@@ -70,7 +77,8 @@ export const causeOf = (error) => understand(error).cause;
 
 function understand({ code, message: whole }) {
   // That is a place in the request, which the user does not see.
-  const message = whole.replace(/ at line \d+ column \d+$/, "");
+  const plain = whole.replace(/ at line \d+ column \d+$/, "");
+  const message = NO_SUCH_TAG.test(plain) ? plain + TIME_HINT : plain;
   const [meaning, remedy] = CODES[code] ?? [];
   const [, part = "", rest] = message.match(/^([\w.[\]]+): (.*)$/s) ?? [];
   const [, name, label] = BOXES.find(([pattern]) => pattern.test(part)) ?? [];

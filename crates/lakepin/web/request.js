@@ -31,6 +31,7 @@ export const NO_VECTOR = { prompt: "", image: "", vector: "", like: [], unlike: 
 
 export function toRequest(table, query) {
   const { order } = query;
+  fromLink(query.index);
   if (!hasVector(query) && query.unlike.length > 0)
     throw mistake("vector: counter-examples need an example to start from");
   if (!hasVector(query) && query.max_distance)
@@ -46,7 +47,7 @@ export function toRequest(table, query) {
     [order === "fusion" ? "rank" : "order_by"]: order,
     weights: order === "fusion" && query.text_weight && { text: weight() },
     snapshot: snapshotChoice(table, query.snapshot),
-    side_snapshots: query.sides && JSON.parse(query.sides),
+    side_snapshots: fromLink(query.sides),
     reading: readingOf(query),
     now: query.now,
     exact: query.exact,
@@ -56,7 +57,17 @@ export function toRequest(table, query) {
 }
 
 const readingOf = ({ reading, schema }) =>
-  reading ? JSON.parse(reading) : schema && { schema_id: Number(schema) };
+  fromLink(reading) || (schema && { schema_id: Number(schema) });
+
+/** A part of the page's address that holds JSON. Chats and mail cut long links. */
+function fromLink(json) {
+  try {
+    return json && JSON.parse(json);
+  } catch {
+    const message = "it was cut short or changed, so ask for the whole link again";
+    throw new Refusal({ code: "broken_link", message });
+  }
+}
 
 function vectorPart(table, query) {
   const filters = (list) => (list.length > 1 ? list : list[0]);

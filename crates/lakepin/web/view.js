@@ -10,6 +10,7 @@ import { showFacets } from "./facets.js";
 import { card } from "./hits.js";
 import { clearMarks, markedAs, marksOf } from "./marks.js";
 import { clearProblem, showProblem } from "./problem.js";
+import { vectorColumn } from "./request.js";
 import { withExample, withMarks } from "./similar.js";
 import { isReportedSince, tableNamed } from "./status.js";
 
@@ -143,12 +144,20 @@ function showSummary({ query, count, groups, snapshot, sides, hits, model, left_
   find("#download").hidden = hits.length === 0;
 }
 
-function showProgress({ query, hits, total, next_cursor, truncated }) {
+/** A likely reason why a query matches no row. */
+function whyNothing(table, query) {
+  if (/(=|<>)\s*null\b/i.test(query.filter))
+    return " No value equals or differs from null: write IS NULL or IS NOT NULL.";
+  if (!query.max_distance) return "";
+  const { metric } = vectorColumn(table, query);
+  if (metric !== "dot" && query.max_distance.startsWith("-")) return ` No ${metric} distance is below 0.`;
+  return " Raise or clear Within distance to see how near the nearest rows are.";
+}
+
+function showProgress({ table, query, hits, total, next_cursor, truncated }) {
   const some = `Showing ${number(hits.length)} of ${counted(total, "hit")}.`;
   const cut = `${some} The ranking ends here. To reach the others, narrow it or limit the distance.`;
-  const isNullCompared = /(=|<>)\s*null\b/i.test(query.filter);
-  const hint = isNullCompared ? " No value equals or differs from null: write IS NULL or IS NOT NULL." : "";
-  const few = [`Nothing matches.${hint}`, "That is the only hit."][hits.length];
+  const few = [`Nothing matches.${whyNothing(table, query)}`, "That is the only hit."][hits.length];
   const all = few ?? `That is all ${counted(hits.length, "hit")}.`;
   find("#progress").textContent = next_cursor ? some : truncated ? cut : all;
   find("#more").hidden = !next_cursor;

@@ -9,6 +9,7 @@ resort, when that table moves too fast for probes.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import cache
 from typing import Any, NamedTuple, TypeVar
 
 from .errors import Error
@@ -19,6 +20,7 @@ from .result import Result
 from .snapshots import Snapshot, at_least, id_of
 
 T = TypeVar("T")
+MAIN_BRANCH = "main"
 
 
 class WentBack(Exception):
@@ -43,11 +45,14 @@ class Bounds:
         query: Query,
         memory: Memory,
         settle: Callable[[Read, Snapshot | None], Floor],
+        has_ref: Callable[[str, str], bool],
     ) -> None:
-        """`settle` is a `Prober`'s, and takes the snapshot that the call has read."""
+        """`settle` is a `Prober`'s, and takes the snapshot that the call has read. `has_ref` asks a
+        node whether a table has a ref."""
         named: Any = {it: query.get(it) for it in [*SNAPSHOT_NAMES, "max_staleness_ms"]}
         self._asked, self._memory, self._settle = request_for(named), memory, settle
         choice = self._asked.get("snapshot", {"at_least": None})
+        self._ref, self._has_ref = choice.get("ref", MAIN_BRANCH), cache(has_ref)
         self._searched = Read(table, choice.get("at_least"))
         self._takes_newest = "at_least" in choice and not query.get("cursor")
         floors = memory.floors().items()
@@ -129,8 +134,13 @@ class Bounds:
         if self._takes_newest:
             self._check(self._searched, result.snapshot, result.index_id)
         for table, snapshot in result._other_sides(self._searched.table).items():
-            if read := _side_read(query, table):
+            if (read := _side_read(query, table)) and not self._is_read_by_ref(read, query):
                 self._check(read, snapshot, None)
+
+    def _is_read_by_ref(self, read: Read, query: Query) -> bool:
+        """A node reads a subquery's table by the call's ref, if it has one of that name too."""
+        is_chosen = read.table in (query.get("side_snapshots") or {}) or read in self._sent
+        return self._ref != MAIN_BRANCH and not is_chosen and self._has_ref(read.table, self._ref)
 
     def check_skipped(self, errors: Iterable[Error]) -> None:
         """Raises one of a batch's skipped errors, if a subquery's bound may be its cause."""

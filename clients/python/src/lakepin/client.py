@@ -21,7 +21,7 @@ from .memory import Floor, Memory, leniency
 from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
 from .probes import Prober
-from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, all_fixed, fixed, request_for, within
+from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, all_fixed, fixed, refuse, request_for, within
 from .result import Result
 from .snapshots import Snapshot
 
@@ -30,6 +30,9 @@ MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
 # Beside the snapshot, these decide the columns of a result.
 _COLUMN_ARGUMENTS = ["select", "reading", "max_staleness_ms"]
+# These say only how to give hits, and those ask for something else than hits.
+_OF_HITS = ["limit", "order_by", "select", "cursor"]
+_BESIDE_HITS = [*NO_COUNTS, "explain"]
 
 
 class Client:
@@ -105,6 +108,8 @@ class Table:
         """The result of `group_by` and `aggregates`, with a row for each group in place of hits."""
         if not (query.get("group_by") or query.get("aggregates")):
             raise BadRequest("give `group_by`, `aggregates` or both")
+        given: Query = {**query, "limit": query.get("limit") or None}
+        refuse(given, _OF_HITS, "applies to hits, and `aggregate` gives all groups, by their keys")
         no_hits: Query = {**query, "limit": 0}
         return groups.as_rows(self.search(**no_hits), query)
 
@@ -123,19 +128,25 @@ class Table:
         Two pages are in memory at a time. The file appears only when it is whole, and records the
         query and the snapshot.
         """
-        query = fixed(query)
+        refuse(query, _BESIDE_HITS, "has no place in a file of hits: ask `search` for it")
+        refuse(query, ["allow_partial"], "cannot hold, since an export is whole or fails")
+        path, query = export.local(path), fixed(query)
         pages = self._export_pages(query, page_rows)
         sides = tuple(query.get("side_snapshots") or ())
         return export.write(path, self.name, query, page_rows, next(pages), pages, sides)
 
     def repeat(self, source: FilePath, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS) -> Export:
-        """Writes the rows of the export `source` to `path` again, by the query that it records.
+        """Writes the rows of an export or a mined file to `path` again, by the recorded query.
 
         If the table's columns or its index have changed what that query gives, it raises
-        `BadRequest`, which names the change. An approximate ranking gets the pages of its export,
-        whatever `page_rows` is. Pages that are too large shrink until they fit.
+        `BadRequest`, which names the change. An approximate ranking is first tried with its
+        export's pages, since its hits depend on them. Pages that are too large shrink to fit.
         """
-        recorded = Export.read(source)
+        recorded, path = Export.read(source), export.local(path)
+        if recorded.is_mined:
+            if page_rows != MAX_PAGE_ROWS:
+                raise BadRequest("`page_rows` cannot hold, since a mined set has no pages")
+            return mined.repeat(source, path, self._mine)
         query, snapshot = recorded.query, recorded.snapshot
         if snapshot:
             query = {"reading": {"schema_id": snapshot.schema_id}, **query}
@@ -146,17 +157,15 @@ class Table:
         def write(query: Query) -> Export:
             pages = self._export_pages(query, size, may_shrink=True)
             try:
-                scores = export.Scores(source)
-                return export.write(
-                    path, self.name, query, size, next(pages), pages, sides, digest, scores
-                )
+                same = export.Comparison(source, digest)
+                return export.write(path, self.name, query, size, next(pages), pages, sides, same)
             except export.OtherHits:
                 if not export.is_approximate(query) or query.get("rank") or query.get("cursor"):
                     raise
-            chosen, scores = export.Chosen(source), export.Scores(source)
+            chosen, same = export.Chosen(source), export.Comparison(source, digest)
             pages = self._export_pages(chosen.widened(query), page_rows, may_shrink=True)
             return export.write(
-                path, self.name, query, size, next(pages), pages, sides, digest, scores, chosen
+                path, self.name, query, size, next(pages), pages, sides, same, chosen
             )
 
         ref = recorded.ref
@@ -231,18 +240,23 @@ class Table:
         hit that was kept. With a `window`, the result is every row around a hit. If a node fails,
         another starts again. By default a terminal or a notebook shows the `progress`.
         """
-        mining, query = mined.mining_for(min_separation, window), fixed(query)
+        refuse(query, ["allow_partial"], "cannot hold, since a mined set is whole or fails")
+        return self._mine(fixed(query), mined.mining_for(min_separation, window), None, progress)
+
+    def _mine(
+        self, query: Query, mining: dict[str, Any], among: Any, progress: bool | None = None
+    ) -> Mined:
         bounds = self._bounds_for(query)
         bounds.start_from_probe()
 
         def run() -> Mined:
             path, request = f"{self._path}/mine", request_for(bounds.apply(query)) | mining
+            request |= {} if among is None else {"among": among}
             rows, notes = self._nodes.retrying(
                 lambda it: mined.receive(it.node, path, request | bounds.of_call(), progress),
                 tries_all=True,
             )
-            result = Mined(rows, self.name, query, mining)
-            result.explain = notes.get("explain")
+            result = Mined(rows, notes, self.name, query, mining)
             bounds.check(query, result)
             return result
 
@@ -263,7 +277,10 @@ class Table:
             first = self._nodes.at_random() if snapshot else None
             return self._nodes.retrying(lambda it: prober.settle(it, read.own, snapshot), first)
 
-        return Bounds(self.name, query, self._memory, settle)
+        def has_ref(table: str, ref: str) -> bool:
+            return Table(table, self._nodes, self._memory)._named_by(ref) is not None
+
+        return Bounds(self.name, query, self._memory, settle, has_ref)
 
     def _completed(self, query: Query, first: Result) -> Result:
         """No argument sets the size of the later pages, so they shrink until they fit."""

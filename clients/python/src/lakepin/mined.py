@@ -3,15 +3,16 @@
 import json
 import mmap
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import timedelta
-from typing import IO, TYPE_CHECKING, Any, TypedDict
+from typing import IO, TYPE_CHECKING, Any, TypedDict, cast
 
 import pyarrow as pa
 from tqdm.auto import tqdm
 
 from . import export, iceberg
 from .errors import BadRequest, error_of
+from .export import Export, FilePath
 from .nodes import Node
 from .query import Query, encode, query_for
 from .result import Result
@@ -19,6 +20,10 @@ from .result import Result
 if TYPE_CHECKING:
     from pyiceberg.catalog import Catalog
     from pyiceberg.table import Table as IcebergTable
+
+# How a node's refusal begins if a set's `reading` records other hits.
+_OTHER_HITS = "reading: the ranking is approximate"
+_MINING_FIELDS = ("min_separation", "window")
 
 
 class Window(TypedDict):
@@ -34,16 +39,36 @@ class Mined(Result):
     """What `Table.mine` gives: the selected columns, `_score`, `_file`, `_position` and, with a
     window, `_clip`. The rows lie in a temporary file, and can be read any number of times."""
 
-    def __init__(self, rows: pa.Table, table: str, query: Query, mining: dict[str, Any]) -> None:
+    def __init__(
+        self,
+        rows: pa.Table,
+        notes: dict[str, Any],
+        table: str,
+        query: Query,
+        mining: dict[str, Any],
+    ) -> None:
         super().__init__(rows)
         self.table = table
+        self.explain, self.reading = notes.get("explain"), notes.get("reading", self.reading)
         # A ref may move, so the request names the snapshot itself.
         self._request = export.repeatable(table, query | {"ref": None}, self) | mining
+        self._chosen_sides = tuple(query.get("side_snapshots") or ())
 
     @property
     def query(self) -> dict[str, Any]:
-        """The arguments of `mine` that ask the same of the same snapshot."""
+        """The arguments of `mine` that give these rows again, or else raise `BadRequest`."""
         return dict(query_for(json.loads(encode(self._request))))
+
+    def to_parquet(self, path: FilePath) -> Export:
+        """Writes a file that records the request and the snapshot, for `Table.repeat`."""
+        return self._write(path, self._chosen_sides)
+
+    def _write(self, path: FilePath, chosen_sides: tuple[str, ...]) -> Export:
+        record = {"mine": encode(self._request)}
+        with export.recording(path, self._hits.schema, record, chosen_sides) as writer:
+            writer.write_table(self._hits)
+        query = cast(Query, self.query)
+        return Export(len(self), self.snapshot, query, chosen_sides=chosen_sides, is_mined=True)
 
     def to_iceberg(self, name: str, catalog: "Catalog | None" = None) -> "IcebergTable":
         """Writes the rows as a new table, which appears only when it is whole.
@@ -66,6 +91,32 @@ class Mined(Result):
 
     def __repr__(self) -> str:
         return super().__repr__().replace("hits", "rows", 1)
+
+
+def repeat(
+    source: FilePath, path: FilePath, mine: Callable[[Query, dict[str, Any], Any], Mined]
+) -> Export:
+    """Writes the rows of the mined file `source` to `path` again.
+
+    `mine` takes a query, its further fields, and perhaps the file's hits as `among`.
+    """
+    recorded = Export.read(source)
+    arguments: Any = dict(recorded.query)
+    mining = {name: arguments.pop(name) for name in _MINING_FIELDS if name in arguments}
+    expected = export.Digest.of_file(source, has_scores=arguments.get("rank") == "fusion")
+
+    try:
+        again = mine(arguments, mining, None)
+    except BadRequest as refusal:
+        if _OTHER_HITS not in str(refusal) or arguments.get("rank"):
+            raise
+        # An approximate ranking changes with the index's segments.
+        again = mine(arguments, mining, export.Chosen(source).by_file())
+    comparison = export.Comparison(source, expected)
+    for batch in again.to_arrow().to_batches():
+        comparison.add(batch)
+    comparison.check()
+    return again._write(path, recorded.chosen_sides)
 
 
 def mining_for(min_separation: float | None, window: Window | None) -> dict[str, Any]:

@@ -3,7 +3,7 @@
 import base64
 import json
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import Any, Literal, Protocol, TypedDict, cast
 
@@ -70,8 +70,8 @@ class Query(TypedDict, total=False):
     explain: bool | None
     allow_partial: bool | None
     deadline_ms: int | None
-    max_staleness_ms: int | None
     """How long a node may take before the next is tried."""
+    max_staleness_ms: int | None
     priority: Literal["normal", "bulk"] | None
     """Bulk queries yield to others. Exports and batches are bulk."""
     cursor: str | None
@@ -82,7 +82,7 @@ class Query(TypedDict, total=False):
     as_of: datetime | str | None
     """The snapshot that was the head at this time. A time without a zone is in UTC."""
     ref: str | None
-    """The snapshot that this tag or branch names."""
+    """The snapshot that this tag or branch names, also in each subquery's table that has it."""
     side_snapshots: Mapping[str, SnapshotLike | Mapping[str, Any] | None] | None
     """For the tables that subqueries read: an earlier result's `side_snapshots`, or for each table
     a snapshot, or a choice such as `{"ref": "reviewed"}`."""
@@ -139,6 +139,14 @@ def request_for(query: Query) -> dict[str, Any]:
     if len(request.get("snapshot", ())) > 1:
         raise BadRequest("give only one of `at_least`, `snapshot`, `ref` and `as_of`")
     return request
+
+
+def refuse(query: Query, names: Iterable[str], reason: str) -> None:
+    """Refuses the arguments of these `names`, which a call would otherwise have to ignore."""
+    for name in names:
+        value = query.get(name)
+        if value is not None and value is not False:
+            raise BadRequest(f"`{name}` {reason}")
 
 
 def fixed(query: Query) -> Query:

@@ -65,8 +65,8 @@ pub enum Command {
 impl Command {
     /// Whether its commits to a table are ones that the user has asked for.
     pub fn commits_on_request(&self) -> bool {
-        use Command::{Doctor, Index, Keep, Sandbox, Search};
-        matches!(self, Index(_) | Keep(_) | Search(_) | Doctor(_) | Sandbox(_))
+        use Command::{Doctor, Index, Keep, Mine, Sandbox, Search};
+        matches!(self, Index(_) | Keep(_) | Search(_) | Mine(_) | Doctor(_) | Sandbox(_))
     }
 
     pub async fn run(

@@ -20,12 +20,19 @@ pub fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, QueryError> {
     serde_json::from_slice(body).map_err(|error| {
         let mut again = serde_json::Deserializer::from_slice(body);
         let cause = match serde_path_to_error::deserialize::<_, T>(&mut again) {
-            Err(with_field) if error.is_data() => with_field.to_string(),
+            Err(with_field) if error.is_data() => without_place(&with_field.to_string()),
             _ => format!("the body is not valid JSON: {error}"),
         };
         // It may quote a string of megabytes.
         ErrorCode::BadRequest.because(&cause[..cause.floor_char_boundary(LONGEST_CAUSE_BYTES)])
     })
+}
+
+/// The field's name says where it is. A line and a column mean nothing to whoever used a client.
+fn without_place(cause: &str) -> String {
+    let is_place = |rest: &str| rest.split(" column ").all(|it| it.parse::<u64>().is_ok());
+    let parts = cause.rsplit_once(" at line ").filter(|(_, rest)| is_place(rest));
+    parts.map_or(cause, |(before, _)| before).to_owned()
 }
 
 #[cfg(test)]

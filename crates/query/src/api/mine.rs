@@ -1,6 +1,7 @@
 //! The body of a request to mine a table, and the notes in its stream.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::de::value::MapAccessDeserializer;
@@ -36,6 +37,10 @@ pub struct Mining {
     /// Gives the rows around each hit too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub window: Option<ClipWindow>,
+    /// The hits that this same request gave with this `reading`, as their positions by data file. They are
+    /// then found by an exact search, even if an approximate one would now find others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub among: Option<BTreeMap<String, Vec<u64>>>,
 }
 
 /// The rows that share a hit's `by`, and whose `order` lies within `around` of its own.
@@ -131,6 +136,7 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Others<'_, A> {
                 }
                 "min_separation" => self.mining.min_separation = self.fields.next_value()?,
                 "window" => self.mining.window = self.fields.next_value::<WindowField>()?.0,
+                "among" => self.mining.among = self.fields.next_value()?,
                 _ => return seed.deserialize(name.into_deserializer()).map(Some),
             }
             self.taken.push(name);
@@ -179,7 +185,7 @@ mod tests {
     use crate::api::parse_body;
 
     #[test]
-    fn a_body_has_the_fields_of_a_search_and_two_more() {
+    fn a_body_has_the_fields_of_a_search_and_its_own() {
         let parse = |body: &str| parse_body::<MineRequest>(body.as_bytes());
         let request = parse(
             r#"{"window": {"by": "a", "order": "b", "around": 2.50}, "limit": 7, "min_separation": 0.5}"#,

@@ -52,6 +52,8 @@ pub enum Note {
     Side,
     /// A ref by which the query named a snapshot.
     Ref,
+    /// Digests of the question and of the hits of a mined set, if its ranking is approximate.
+    Hits,
 }
 
 impl Note {
@@ -61,6 +63,7 @@ impl Note {
             Self::NameMapping => "name_mapping ",
             Self::Side => "side ",
             Self::Ref => "ref ",
+            Self::Hits => "hits ",
             Self::Window => "window ",
             Self::Encoded => "encoded ",
         }
@@ -79,7 +82,7 @@ impl Reading {
     }
 
     /// For a query that searches the same columns and tables, and names its snapshots by these `refs`.
-    /// What depends on its limit or its prompt comes from its `own` reading.
+    /// What depends on its limit, its prompt or its hits comes from its `own` reading.
     pub fn for_another_query(
         &self,
         own: Option<&Self>,
@@ -89,7 +92,8 @@ impl Reading {
             reading.with_note(note, from.into_iter().flat_map(|it| it.notes(note)))
         };
         let shared = [Note::Columns, Note::NameMapping, Note::Side].map(|note| (note, Some(self)));
-        let notes = shared.into_iter().chain([(Note::Window, own), (Note::Encoded, own)]);
+        let owned = [Note::Window, Note::Encoded, Note::Hits].map(|note| (note, own));
+        let notes = shared.into_iter().chain(owned);
         let columns = Self { text: self.text_columns().to_vec(), ..self.clone() };
         notes.fold(columns, copied).with_note(Note::Ref, refs)
     }

@@ -343,6 +343,10 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
             "{name} is not kept in this index, so nothing fixes its metric, words and default columns: run \
              `lakepin keep` with the table and that name, or ask for its snapshot with `exact`"
         )),
+        (Resolution::LostTag, _) => ErrorCode::NotFound.because(format!(
+            "{name} was kept, but its tag was lost: run `lakepin keep` with the table and that name, or \
+             forget it with --release"
+        )),
         (Resolution::BeforeIndex, _) => {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))
         }

@@ -3,8 +3,10 @@
 
 use std::sync::Arc;
 
+use iceberg::spec::MAIN_BRANCH;
 use itertools::Itertools;
 use lakepin_blocks::to_bytes;
+use lakepin_version::{Resolution, WantedSnapshot};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
@@ -70,8 +72,8 @@ enum HowFound {
 #[derive(Clone)]
 pub struct Sides {
     rights: Rights,
-    /// For a table that the request does not name.
-    usual: Option<SnapshotChoice>,
+    /// How the request chooses the snapshot of the table that it searches.
+    searched: Option<SnapshotChoice>,
     freshness: Freshness,
     kept: KeptNames,
     /// By each name under which a table was asked for.
@@ -92,9 +94,8 @@ struct PinnedSide {
 impl Sides {
     /// For a request that chooses this `snapshot` of the searched table.
     pub fn new(rights: Rights, snapshot: &Option<SnapshotChoice>, freshness: Freshness) -> Self {
-        let usual = snapshot.clone().filter(|choice| matches!(choice, SnapshotChoice::AsOf(_)));
         let (kept, pinned) = Default::default();
-        Self { rights, usual, freshness, kept, pinned, room: SIDE_TABLES }
+        Self { rights, searched: snapshot.clone(), freshness, kept, pinned, room: SIDE_TABLES }
     }
 
     /// Goes on for a query that sends this `reading` back.
@@ -276,12 +277,12 @@ impl Sides {
             WantedSide::Usual(_) => None,
             WantedSide::Chosen(chosen) | WantedSide::Own(chosen) => Some(chosen),
         };
+        let failed = |failure| of_side(&table.name, failure);
         let (choice, schema_id) = match chosen {
-            None => (self.usual.clone(), None),
+            None => (Box::pin(self.usual_choice(&table, deadline)).await.map_err(failed)?, None),
             Some(None) => (None, None),
             Some(Some(chosen)) => (Some(chosen.choice()), chosen.schema_id()),
         };
-        let failed = |failure| of_side(&table.name, failure);
         let pinned = self.kept.pin(node, &table, choice, self.freshness, deadline);
         let (pinned, choice) = pinned.await.map_err(failed)?;
         let is_named = super::names_one_snapshot(&choice);
@@ -295,6 +296,26 @@ impl Sides {
             (side.origin.is_empty, side.origin.chosen) = (chosen.is_none(), Some(digest(chosen)));
         }
         Ok(side)
+    }
+
+    /// For a `table` that the request does not name. A time holds for every table, and a ref for each
+    /// that has one of that name. Only a table that is known to have none is read at its head.
+    async fn usual_choice(
+        &self,
+        table: &FollowedTable,
+        deadline: Instant,
+    ) -> Result<Option<SnapshotChoice>> {
+        let holds = match &self.searched {
+            Some(SnapshotChoice::AsOf(_)) => true,
+            Some(SnapshotChoice::Ref(name)) if name != MAIN_BRANCH => {
+                table.observer.uses.note();
+                let wanted = WantedSnapshot::Ref(name.clone());
+                let found = timeout_at(deadline, table.observer.resolve(&wanted)).await;
+                found.map_err(late)?? != Resolution::Unknown
+            }
+            _ => false,
+        };
+        Ok(self.searched.clone().filter(|_| holds))
     }
 }
 

@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use iceberg::spec::Schema;
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
 use lakepin_segment::filter::{
     BoundSubquery, Context, FilterError, KeyList, KeyUnion, ListName, NamedList, Subquery,
-    SubqueryResult,
+    SubqueryResult, resolve_column,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -115,6 +116,8 @@ impl Runner<'_> {
             match (node.compute(is_brief, bind).await?, context.take_open()) {
                 (Ok(bound), _) => break bound,
                 (Err(FilterError(cause)), open) if open.is_empty() => {
+                    let outer = self.searched.version.schema(self.searched.as_written);
+                    let cause = of_outer_column(&cause, outer).unwrap_or(cause);
                     return Err(bad(&format!("subquery of {table}"), cause));
                 }
                 (Err(_), open) => self.answer_all(open).await?,
@@ -196,6 +199,16 @@ impl Runner<'_> {
         self.traces.push(query.dispatch.finish().0);
         Ok(replies.into_iter().map(|(_, reply)| reply).collect())
     }
+}
+
+/// What to say instead of a `cause` that misses a column of the `outer` table in the subquery's own.
+fn of_outer_column(cause: &str, outer: &Schema) -> Option<String> {
+    let (name, _) = cause.strip_prefix("there is no column `")?.split_once("`; the table has")?;
+    resolve_column(name, outer).ok()?;
+    Some(format!(
+        "there is no column `{name}` in it, and a subquery cannot name one of the searched table: \
+         put that test outside the parentheses"
+    ))
 }
 
 fn union_of(replies: Vec<SelectedKeys>) -> Result<KeyList> {

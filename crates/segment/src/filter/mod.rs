@@ -52,7 +52,7 @@ pub use key::Key;
 pub use key_list::{KeyList, KeyPage, KeyUnion, ListName, NamedList};
 pub use key_set::KeySet;
 pub use keyed::ValueReach;
-pub use nesting::{column_path, column_type, is_shape, shapes_of};
+pub use nesting::{column_path, column_type, is_shape, shapes_of, type_name};
 pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;

@@ -33,6 +33,27 @@ pub fn column_type(schema: &Schema, field: i32) -> Option<Type> {
     }))
 }
 
+/// A type with all that it holds, such as `list<float>`.
+pub fn type_name(kind: &Type) -> String {
+    match kind {
+        Type::Primitive(primitive) => primitive.to_string(),
+        Type::List(list) => format!("list<{}>", type_name(&list.element_field.field_type)),
+        Type::Map(map) => format!(
+            "map<{}, {}>",
+            type_name(&map.key_field.field_type),
+            type_name(&map.value_field.field_type)
+        ),
+        Type::Struct(fields) => {
+            let mut fields = fields
+                .fields()
+                .iter()
+                .map(|field| format!("{}: {}", field.name, type_name(&field.field_type)));
+            format!("struct<{}>", fields.join(", "))
+        }
+        other => other.to_string(),
+    }
+}
+
 /// The names of the fields around `field`, and its own. A shape has none.
 pub fn column_path(schema: &Schema, field: i32) -> Option<Vec<&str>> {
     let path = path_to(schema.as_struct().fields(), field)?;

@@ -58,6 +58,8 @@ pub enum Resolution {
     Protected(Protection),
     /// For `Ref`: the tag was not kept, so nothing shows which definition it has.
     UnknownDefinition,
+    /// For `Ref`: the name was kept and not released, but the table shows no such tag.
+    LostTag,
 }
 
 impl Resolution {

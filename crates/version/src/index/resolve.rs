@@ -91,10 +91,16 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
     let table = &index.table;
     let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
     let Some(id) = table.refs.get(name).map(|found| found.snapshot_id).or(implicit) else {
-        // An expiry that raced with `keep` takes the tag with its snapshot.
-        let is_lost = |(owed, id)| owed == name && exact(index, lineage, id) == Resolution::Expired;
-        let is_lost = !index.has_older_table() && index.lost_tags().into_iter().any(is_lost);
-        return if is_lost { Resolution::Expired } else { Resolution::Unknown };
+        let lost = index.lost_tags().into_iter().filter(|(owed, _)| *owed == name);
+        let lost: Vec<_> = lost.map(|(_, id)| exact(index, lineage, id)).collect();
+        return match lost.is_empty() {
+            true => Resolution::Unknown,
+            // An expiry that raced with `keep` takes the tag with its snapshot.
+            _ if lost.contains(&Resolution::Expired) && !index.has_older_table() => {
+                Resolution::Expired
+            }
+            false => Resolution::LostTag,
+        };
     };
     exact(index, lineage, id)
 }

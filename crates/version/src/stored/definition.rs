@@ -211,6 +211,7 @@ impl IndexSpec {
             let id = filter::resolve_column(name, schema).map_err(invalid)?;
             match filter::column_type(schema, id) {
                 Some(found) if !fits(&found) => {
+                    let found = filter::type_name(&found);
                     Err(Error::Invalid(format!("column {name} is {found}, but {needed}")))
                 }
                 _ => Ok(id),

@@ -267,6 +267,7 @@ impl Invariants {
             }
             Resolution::BeforeIndex
             | Resolution::UnknownDefinition
+            | Resolution::LostTag
             | Resolution::Aside(_)
             | Resolution::CherryPicked(_)
             | Resolution::Protected(_) => false,

@@ -73,6 +73,8 @@ impl ColumnFlags {
         let added = add(&mut spec.vectors, &edits.add_vector, Metric::Cosine, schema);
         let measured = added.filter(|_| self.vector.is_none());
         let measured = measured.unwrap_or_else(|| (0..spec.vectors.len()).collect());
+        let has_no_use = measured.is_empty() && !self.metric.is_empty();
+        ensure!(!has_no_use, exit::usage("--metric needs a vector column"));
         let metrics_fit = [0, 1, measured.len()].contains(&self.metric.len());
         ensure!(metrics_fit, exit::usage("give --metric once, or once for each vector column"));
         for (index, given) in measured.into_iter().zip(self.metric.iter().cycle()) {

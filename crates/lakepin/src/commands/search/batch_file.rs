@@ -30,6 +30,7 @@ pub fn read(
     let read = || {
         let bytes = super::read_input(file)?;
         if vector_file::is_npy(&bytes) {
+            ensure!(keys.is_none(), "it holds vectors, which have no --batch-key");
             return from_matrix(&bytes);
         }
         let (text, _, is_damaged) = encoding_rs::UTF_8.decode(&bytes);

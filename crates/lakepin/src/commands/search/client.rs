@@ -22,6 +22,7 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 const SILENCE_LIMIT: Duration = Duration::from_secs(65);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct ApiClient {
     http: reqwest::Client,
     /// The resource's on each node. The first is the one to try next.
@@ -98,6 +99,15 @@ impl ApiClient {
         self.body_of(async |client| client.post("search", request, media_type).await).await
     }
 
+    /// The whole body that one of the table's routes answers with.
+    pub async fn post_whole(
+        &mut self,
+        route: &str,
+        request: &impl Serialize,
+    ) -> anyhow::Result<Bytes> {
+        self.body_of(async |client| client.send(client.posting(route, request)).await).await
+    }
+
     /// The body of the answer to a request that has none.
     pub async fn ask(&mut self, method: Method) -> anyhow::Result<Bytes> {
         let request = |client: &Self| client.http.request(method.clone(), client.urls[0].clone());
@@ -127,14 +137,18 @@ impl ApiClient {
         error: anyhow::Error,
         failures: &mut u32,
     ) -> anyhow::Result<()> {
-        if *failures >= self.retries || !exit::is_worth_a_retry(&error) {
-            return Err(error);
-        }
-        tracing::debug!("retrying: {error:#}");
+        pause_before_retry(error, failures, self.retries).await?;
         self.urls.rotate_left(1);
-        tokio::time::sleep(FIRST_PAUSE * (1 << (*failures).min(6))).await;
-        *failures += 1;
         Ok(())
+    }
+
+    /// For another table on the same nodes.
+    pub fn for_table(&self, table: &str) -> Self {
+        let mut other = self.clone();
+        for url in &mut other.urls {
+            url.path_segments_mut().expect("an HTTP URL has a path").pop().push(table);
+        }
+        other
     }
 
     pub fn unanswered(&self) -> String {
@@ -183,6 +197,21 @@ impl ApiClient {
             }
         }
     }
+}
+
+/// Counts one more of the `failures` and pauses, unless `error` is final or the `retries` are used up.
+pub async fn pause_before_retry(
+    error: anyhow::Error,
+    failures: &mut u32,
+    retries: u32,
+) -> anyhow::Result<()> {
+    if *failures >= retries || !exit::is_worth_a_retry(&error) {
+        return Err(error);
+    }
+    tracing::debug!("retrying: {error:#}");
+    tokio::time::sleep(FIRST_PAUSE * (1 << (*failures).min(6))).await;
+    *failures += 1;
+    Ok(())
 }
 
 /// A response's body, for readers that block.

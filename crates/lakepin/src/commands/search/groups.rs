@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use arrow::array::{
     ArrayRef, BinaryArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, RecordBatch,
     StringArray,
@@ -15,7 +15,23 @@ use lakepin_query::api::SearchRequest;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::csv::{as_binary, as_text};
+use super::csv::CsvText;
+use crate::exit;
+
+/// Refuses a `request` for groups alone that also says how to give hits.
+pub fn refuse_fields_of_hits(request: &SearchRequest) -> anyhow::Result<()> {
+    let SearchRequest { order_by, select, cursor, .. } = request;
+    let flags = [
+        ("order-by", order_by.is_some()),
+        ("select", select.is_some()),
+        ("cursor", cursor.is_some()),
+    ];
+    let Some((flag, _)) = flags.into_iter().find(|(_, is_given)| *is_given) else { return Ok(()) };
+    bail!(exit::usage(format!(
+        "--{flag} applies to hits, and only groups would be written, in the order of their keys: \
+         leave it out, or ask for hits too with --limit"
+    )))
+}
 
 /// The parts of the key, and then the aggregates. Values stay JSON, so no sum is rounded.
 pub struct GroupRows<'a> {
@@ -97,16 +113,16 @@ impl<'a> GroupRows<'a> {
         self.rows.iter().map(|row| row.iter().map(|value| text_of(value)))
     }
 
-    pub fn write_csv(&self, out: &mut impl Write) -> std::io::Result<()> {
+    pub fn write_csv(&self, csv: CsvText, out: &mut impl Write) -> std::io::Result<()> {
         // No number is a formula, whatever it starts with.
         let cell = |(value, kind): (&&RawValue, &ValueKind)| match (text_of(value), kind) {
             (None, _) => String::new(),
-            (Some(text), ValueKind::Text) => as_text(&text),
-            (Some(text), ValueKind::Binary) => as_binary(&text),
+            (Some(text), ValueKind::Text) => csv.text(&text),
+            (Some(text), ValueKind::Binary) => csv.binary(&text),
             (Some(text), ValueKind::Double) => text,
             (Some(_), _) => value.get().to_owned(),
         };
-        writeln!(out, "{}", self.names.iter().map(|name| as_text(name)).join(","))?;
+        writeln!(out, "{}", self.names.iter().map(|name| csv.text(name)).join(","))?;
         let line = |row: &Vec<&RawValue>| row.iter().zip(&self.kinds).map(cell).join(",");
         self.rows.iter().try_for_each(|row| writeln!(out, "{}", line(row)))
     }

@@ -1,4 +1,4 @@
-//! `lakepin search --keep`: finds every snapshot that the queries read, and tags them all before any
+//! `--keep` of `search` and `mine`: finds every snapshot that the queries read, and tags them all before any
 //! row is written. The queries then name those snapshots, and mean what they meant without the flag.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,14 +51,16 @@ pub async fn keep(
             })?);
         }
         read.rehearse(&tags, are_served[0], client).await?;
+        // The searched table's tag comes last. Without the others, its name would read newer labels.
+        for tag in &tags[1..] {
+            tag.set(catalog).await?;
+        }
         if let Err(error) = tags[0].set(catalog).await {
             let tag = Tag { table: catalog.load(table).await?, ..tags[0].clone() };
             ensure!(tag.has_expired(), error);
+            sides = sides_to_repeat(&read.sides);
             tag.ask_for_next(&mut snapshot, &mut sides)?;
             continue;
-        }
-        for tag in &tags[1..] {
-            tag.set(catalog).await?;
         }
         // Answers for a name have no age.
         read.staleness_ms.inspect(|ms| eprintln!("{}", summary::staleness(*ms)));

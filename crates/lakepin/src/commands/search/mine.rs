@@ -2,25 +2,32 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use arrow::datatypes::Schema;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::root_as_message;
 use indicatif::ProgressBar;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    AnswerBody, ClipWindow, ErrorCode, MineProgress, MineRequest, QueryError, SearchRequest,
+    AnswerBody, ClipWindow, ErrorCode, MineProgress, MineRequest, Mining, QueryError, SearchRequest,
 };
+use parquet::arrow::ArrowWriter;
 use tokio::task::block_in_place;
 
 use super::client::{ApiClient, BlockingBody};
-use super::draft::DraftFile;
 use super::output::{from_metadata, parquet_writer};
+use super::places::{Destination, Source};
 use super::record::ExportRecord;
-use super::{query, summary};
+use super::repeat::{self, Comparison, Digest};
+use super::{KEEP_NEEDS_EXACT, keeping, may_be_kept, query, summary};
 use crate::exit;
 use crate::http::PROGRESS_HEADER;
 use crate::settings::Settings;
+
+/// How a node's refusal begins if a set's `reading` records other hits.
+const OTHER_HITS: &str = "reading: the ranking is approximate";
 
 #[derive(clap::Args)]
 #[group(id = "mine")]
@@ -38,7 +45,13 @@ pub struct Args {
     table: TableName,
     /// The Parquet file to write, on disk or at a location such as s3://bucket/set.parquet. It appears only when it is whole
     #[arg(long, short, value_name = "FILE")]
-    output: String,
+    output: PathBuf,
+    /// Mine the set of this Parquet file again, from its snapshot. Flags replace its fields
+    #[arg(long, value_name = "FILE", conflicts_with = "request")]
+    repeat: Option<PathBuf>,
+    /// Keep the snapshot that is mined, and those that its subqueries read, under this name, for --ref and --repeat. It needs --catalog
+    #[arg(long, value_name = "NAME")]
+    keep: Option<String>,
     /// Pass over a row whose vector lies nearer than this to that of a hit that was kept
     #[arg(long, value_name = "SCORE", allow_negative_numbers = true)]
     min_separation: Option<f64>,
@@ -62,8 +75,8 @@ pub struct Args {
 }
 
 impl Args {
-    fn request(&self) -> anyhow::Result<MineRequest> {
-        let MineRequest { search, mut mining } = self.query.base()?;
+    /// `mining`, with the fields that flags replace.
+    fn applied_to(&self, mut mining: Mining) -> anyhow::Result<Mining> {
         ensure!(
             self.min_separation.is_none_or(f64::is_finite),
             exit::usage("--min-separation must be a finite number")
@@ -75,111 +88,207 @@ impl Args {
             mining.window =
                 Some(ClipWindow { by: by.clone(), order: order.clone(), around: around.clone() });
         }
-        Ok(MineRequest { search: self.query.applied_to(search, &self.table)?, mining })
+        Ok(mining)
+    }
+
+    /// What the flags and their files ask for.
+    async fn order(&self, client: &mut ApiClient, settings: &Settings) -> anyhow::Result<Order> {
+        let (Self { table, query, .. }, mut repeated, mut expected) = (self, None, None);
+        let (search, mining, chosen_sides) = match &self.repeat {
+            None => {
+                let MineRequest { search, mining } = query.base()?;
+                let search = query.applied_to(search, table)?;
+                let chosen_sides = search.side_snapshots.keys().cloned().collect();
+                (search, self.applied_to(mining)?, chosen_sides)
+            }
+            Some(file) => {
+                let source = Source::open(file, settings).await?;
+                let record = repeat::record_of(&source, true)?;
+                let earlier = record.mining.clone().unwrap_or_default();
+                let mining = self.applied_to(earlier.clone())?;
+                let (search, recorded, chosen_sides) =
+                    repeat::repeated(&source, record, query, table, client).await?;
+                expected = recorded.and_then(|it| it.rows).filter(|_| mining == earlier);
+                repeated = recorded.map(|_| source);
+                (search, mining, chosen_sides)
+            }
+        };
+        let request = MineRequest { search, mining };
+        Ok(Order { table: table.clone(), request, chosen_sides, source: repeated, expected })
     }
 }
 
+/// A set to write.
+struct Order {
+    table: TableName,
+    request: MineRequest,
+    /// As in an [`ExportRecord`].
+    chosen_sides: Vec<String>,
+    /// The file of a repeat on its own snapshot.
+    source: Option<Source>,
+    /// Its rows, unless flags ask for others.
+    expected: Option<Digest>,
+}
+
+/// What one whole stream has given.
+struct Written {
+    about: AnswerBody,
+    hits: usize,
+    rows: usize,
+}
+
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
-    let (request, location) = (args.request()?, &args.output);
+    let is_whole = "--allow-partial cannot hold, since a mined set is whole or fails";
+    ensure!(!args.query.allow_partial, exit::usage(is_whole));
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
-    let unwritable = || format!("cannot write {location}");
-    let storage = location.contains("://").then(|| settings.catalog.storage());
-    if let Some(storage) = &storage {
-        storage.source(&location.as_str().into(), 0).with_context(unwritable)?;
+    let mut order = args.order(&mut client, settings).await?;
+    let (file, destination) = Destination::open_to_rewind(&args.output, args.retries, settings)?;
+    if let Some(name) = &args.keep {
+        order.keep(name, &mut client, settings).await?;
     }
-    let local = storage
-        .is_none()
-        .then(|| DraftFile::open(location.as_ref()))
-        .transpose()
-        .with_context(unwritable)?;
-    // Neither a pipe nor the store could take back what a failed try has written.
-    let mut file = match &local {
-        Some((file, Some(_))) => file.try_clone()?,
-        _ => tempfile::tempfile()?,
+    let Written { about, hits, rows } = match order.write(&order.request, &file, &mut client).await
+    {
+        Ok(written) => written,
+        Err(refusal) => order.write_its_own_hits(refusal, &file, &mut client).await?,
     };
-    let (progress, mut failures) =
-        (crate::commands::spinner("{wide_bar} {human_pos} of {human_len} {msg} in {elapsed}"), 0);
-    let (about, hits, rows) = loop {
-        let write = async {
-            let response = client
-                .send(client.posting("mine", &request).header(PROGRESS_HEADER, "true"))
-                .await?;
-            file.set_len(0).and_then(|()| file.rewind()).with_context(unwritable)?;
-            block_in_place(|| {
-                write(BlockingBody::new(response), &file, &args.table, &request, &progress)
-            })
-        };
-        match write.await {
-            Ok(written) => break written,
-            Err(error) => client.prepare_retry(error, &mut failures).await?,
-        }
-    };
-    file.rewind()?;
-    match local {
-        Some((_, Some(draft))) => draft.publish().with_context(unwritable)?,
-        Some((mut pipe, None)) => _ = io::copy(&mut file, &mut pipe)?,
-        None => {
-            let (storage, mut failures) = (storage.unwrap_or_default(), 0);
-            while let Err(error) = storage.put_file(location, file.try_clone()?).await {
-                let error = anyhow::Error::new(error).context(unwritable());
-                client.prepare_retry(error, &mut failures).await?;
-                file.rewind()?;
-            }
-        }
-    }
-    progress.finish_and_clear();
+    destination.publish()?;
     eprint!("{}", summary::describe(hits as u64, &about)?);
-    if request.mining.window.is_some() {
+    if order.request.mining.window.is_some() {
         eprintln!("rows in their clips: {rows}");
     }
     Ok(())
 }
 
-/// Writes a whole stream as Parquet. Returns what it says about itself, and its hits and rows.
-fn write(
-    body: BlockingBody,
-    file: &File,
-    table: &TableName,
-    request: &MineRequest,
-    progress: &ProgressBar,
-) -> anyhow::Result<(AnswerBody, usize, usize)> {
-    let cut_off =
-        |cause| ErrorCode::NodeUnavailable.because(format!("the stream ended early: {cause}"));
-    let mut batches =
-        StreamReader::try_new(Tapped { body, message: Vec::new() }, None).map_err(cut_off)?;
-    batches.get_mut().take_note();
-    let mut about: AnswerBody = from_metadata(batches.schema().metadata.clone())?;
-    // A ref may move, so the record names the snapshot itself.
-    let unnamed = SearchRequest { snapshot: None, ..request.search.clone() };
-    let search = ExportRecord::new(table, &unnamed, None, &about).query;
-    let recorded = vec![
-        ("snapshot".to_owned(), serde_json::to_string(&about.snapshot)?),
-        ("mine".to_owned(), serde_json::to_string(&MineRequest { search, ..request.clone() })?),
-    ];
-    let mut writer = parquet_writer(file, &batches.schema(), recorded)?;
-    let (mut known, mut rows) = (MineProgress::default(), 0);
-    while let Some(batch) = batches.next().transpose().map_err(cut_off)? {
-        writer.write(&batch)?;
-        rows += batch.num_rows();
-        let (key, json) = batches.get_mut().take_note().unwrap_or_default();
-        match key.as_str() {
-            "progress" => known = serde_json::from_str(&json)?,
-            "explain" => about.explain = serde_json::from_str(&json)?,
-            "error" => {
-                let error: QueryError = serde_json::from_str(&json)?;
-                let code = <&str>::from(error.code);
-                return Err(anyhow::Error::new(error).context(code));
-            }
-            _ => {}
-        }
-        let (done, all, unit) =
-            known.rows.map_or((known.hits, known.limit, "hits"), |all| (rows, all, "rows"));
-        progress.set_length(all as u64);
-        progress.set_position(done as u64);
-        progress.set_message(unit);
+impl Order {
+    /// Keeps all that it reads under `name`, unless a node would refuse it.
+    async fn keep(
+        &mut self,
+        name: &str,
+        client: &mut ApiClient,
+        settings: &Settings,
+    ) -> anyhow::Result<()> {
+        ensure!(may_be_kept(&self.request.search), exit::usage(KEEP_NEEDS_EXACT));
+        let catalog = settings.connect().await?;
+        let mut of_no_row = self.request.clone();
+        of_no_row.search.filter = Some("FALSE".into());
+        client.post_whole("mine", &of_no_row).await?;
+        // It is tried as a search, which has fewer hits and less patience.
+        let search = &mut self.request.search;
+        let (limit, deadline_ms) = (search.limit.take(), search.deadline_ms);
+        search.deadline_ms.get_or_insert(super::EXPORT_DEADLINE_MS);
+        keeping::keep(vec![search], &self.table, name, client, &catalog).await?;
+        (self.request.search.limit, self.request.search.deadline_ms) = (limit, deadline_ms);
+        Ok(())
     }
-    writer.close()?;
-    Ok((about, known.hits, rows))
+
+    /// An approximate ranking changes with the index's segments. If that is the cause of a repeat's
+    /// `refusal`, this has a node look for the file's own hits.
+    async fn write_its_own_hits(
+        &self,
+        refusal: anyhow::Error,
+        file: &File,
+        client: &mut ApiClient,
+    ) -> anyhow::Result<Written> {
+        let cause = refusal.downcast_ref::<QueryError>();
+        let has_other_hits = cause.is_some_and(|it| it.message.starts_with(OTHER_HITS));
+        let may_find = has_other_hits && self.request.search.rank.is_none();
+        let Some(source) = self.source.as_ref().filter(|_| may_find) else { return Err(refusal) };
+        let mut request = self.request.clone();
+        request.mining.among = Some(repeat::hits_of(&source.path)?.0);
+        let written = self.write(&request, file, client).await;
+        written.context("the ranking has changed, and a search for the file's own hits failed")
+    }
+
+    /// Writes the answer to `request` over whatever `file` holds. It starts again after a failure that may pass.
+    async fn write(
+        &self,
+        request: &MineRequest,
+        mut file: &File,
+        client: &mut ApiClient,
+    ) -> anyhow::Result<Written> {
+        let template = "{wide_bar} {human_pos} of {human_len} {msg} in {elapsed}";
+        let (progress, mut failures) = (crate::commands::spinner(template), 0);
+        loop {
+            let write = async {
+                let asked = client.posting("mine", request).header(PROGRESS_HEADER, "true");
+                let body = BlockingBody::new(client.send(asked).await?);
+                file.set_len(0).and_then(|()| file.rewind()).context("cannot write --output")?;
+                block_in_place(|| self.write_stream(body, file, &progress))
+            };
+            match write.await {
+                Ok(written) => return Ok(written),
+                Err(error) => client.prepare_retry(error, &mut failures).await?,
+            }
+        }
+    }
+
+    fn write_stream(
+        &self,
+        body: BlockingBody,
+        file: &File,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Written> {
+        let cut_off =
+            |cause| ErrorCode::NodeUnavailable.because(format!("the stream ended early: {cause}"));
+        let mut batches =
+            StreamReader::try_new(Tapped { body, message: Vec::new() }, None).map_err(cut_off)?;
+        batches.get_mut().take_note();
+        let schema = batches.schema();
+        let mut about: AnswerBody = from_metadata(schema.metadata.clone())?;
+        let comparison = self.source.as_ref().zip(self.expected);
+        let comparison = comparison.map(|(source, rows)| Comparison::new(source, rows));
+        let mut comparison = comparison.transpose()?;
+        // The file begins with its record, whose `reading` comes only just before the first rows.
+        let (mut writer, mut known, mut rows) = (None, MineProgress::default(), 0);
+        while let Some(batch) = batches.next().transpose().map_err(cut_off)? {
+            if batch.num_rows() > 0 {
+                let writer = match &mut writer {
+                    Some(writer) => writer,
+                    None => writer.insert(self.writer(file, &schema, &about)?),
+                };
+                writer.write(&batch)?;
+                comparison.as_mut().map_or(Ok(()), |it| it.add_all(&batch))?;
+                rows += batch.num_rows();
+            }
+            let (key, json) = batches.get_mut().take_note().unwrap_or_default();
+            match key.as_str() {
+                "progress" => known = serde_json::from_str(&json)?,
+                "reading" => about.reading = serde_json::from_str(&json)?,
+                "explain" => about.explain = serde_json::from_str(&json)?,
+                "error" => {
+                    let error: QueryError = serde_json::from_str(&json)?;
+                    let code = <&str>::from(error.code);
+                    return Err(anyhow::Error::new(error).context(code));
+                }
+                _ => {}
+            }
+            let (done, all, unit) =
+                known.rows.map_or((known.hits, known.limit, "hits"), |all| (rows, all, "rows"));
+            progress.set_length(all as u64);
+            progress.set_position(done as u64);
+            progress.set_message(unit);
+        }
+        writer.map_or_else(|| self.writer(file, &schema, &about), Ok)?.close()?;
+        comparison.map_or(Ok(()), Comparison::check)?;
+        Ok(Written { about, hits: known.hits, rows })
+    }
+
+    /// Begins a file that records the request, with all that the stream says `about` itself.
+    fn writer<'a>(
+        &self,
+        file: &'a File,
+        schema: &Schema,
+        about: &AnswerBody,
+    ) -> anyhow::Result<ArrowWriter<&'a File>> {
+        // A ref may move, so the record names the snapshot itself.
+        let unnamed = SearchRequest { snapshot: None, ..self.request.search.clone() };
+        let record = ExportRecord {
+            mining: Some(Mining { among: None, ..self.request.mining.clone() }),
+            chosen_sides: self.chosen_sides.clone(),
+            ..ExportRecord::new(&self.table, &unnamed, None, about)
+        };
+        parquet_writer(file, schema, record.pairs()?)
+    }
 }
 
 /// A stream's body, which keeps the start of what was last read. Arrow's reader hides a message's metadata.

@@ -10,6 +10,7 @@ mod groups;
 mod keeping;
 pub mod mine;
 mod output;
+mod places;
 mod query;
 mod record;
 mod repeat;
@@ -35,10 +36,11 @@ use crate::settings::Settings;
 pub use client::ApiClient;
 use groups::GroupRows;
 use output::{Format, Output};
+use places::Source;
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
 const EXPORT_DEADLINE_MS: u64 = 60_000;
-const KEEP_NEEDS_EXACT: &str = "--keep needs --exact for a fused export, whose scores would \
+const KEEP_NEEDS_EXACT: &str = "--keep needs --exact for a fused ranking, whose scores would \
     otherwise change when the index merges";
 const ALL_NEEDS_HITS: &str = "--all needs a --limit above 0";
 const CUT_OFF: &str = "more rows match than the 10,000 at which this ranking ends. \
@@ -72,7 +74,7 @@ pub struct Args {
     /// [default: by the extension of --output, or else table]
     #[arg(long, value_name = "FORMAT")]
     format: Option<Format>,
-    /// Write to this file, which appears only when it is whole
+    /// Write to this file, on disk or at a location such as s3://bucket/hits.parquet. It appears only when it is whole
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Keep the snapshot that answers, and those that its subqueries read, under this name, for --ref. It needs --catalog
@@ -86,7 +88,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query, &args.table)?;
-        let output = Output::create(args.format, args.output)?;
+        let output = Output::create(args.format, args.output, args.retries, settings)?;
         if let Some(name) = args.keep.as_ref().filter(|_| !queries.is_empty()) {
             batch::snapshot_of(&queries, args.all)?;
             let (queries, catalog) = (queries.values_mut().collect(), settings.connect().await?);
@@ -95,8 +97,15 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         let (columns, is_kept) = (args.query.columns(), args.keep.is_some());
         return batch::run(queries, args.all, is_kept, columns, client, output).await;
     }
-    let (mut request, recorded, chosen_sides) = match &args.repeat {
-        Some(file) => repeat::repeated(file, &args.query, &args.table, &mut client).await?,
+    let source = match &args.repeat {
+        Some(file) => Some(Source::open(file, settings).await?),
+        None => None,
+    };
+    let (mut request, recorded, chosen_sides) = match &source {
+        Some(source) => {
+            let record = repeat::record_of(source, false)?;
+            repeat::repeated(source, record, &args.query, &args.table, &mut client).await?
+        }
         None => {
             let request = args.query.request(&args.table)?;
             let chosen_sides = request.side_snapshots.keys().cloned().collect();
@@ -112,24 +121,27 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     if let OutputExtent::Best(hits) = extent {
         request.limit = Some(hits.min(page_hits));
     }
-    let mut output = Output::create(args.format, args.output)?;
-    let export = args.repeat.zip(recorded.and_then(|it| it.rows));
-    if let Some((file, rows)) = &export {
-        output.expect_rows(*rows, repeat::Scores::of_file(file)?);
+    let mut output = Output::create(args.format, args.output, args.retries, settings)?;
+    let export = source.zip(recorded.and_then(|it| it.rows));
+    if let Some((source, rows)) = &export {
+        output.expect_rows(repeat::Comparison::new(source, *rows)?);
     }
     ensure!(!args.all || request.limit != Some(0), exit::usage(ALL_NEEDS_HITS));
     if extent != OutputExtent::Page {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     }
+    let wants_hits = request.limit.map_or(request.select.is_some(), |hits| hits > 0)
+        || extent != OutputExtent::Page;
+    let writes_groups = request.has_aggregates() && !wants_hits && !output.has_whole_answers();
+    if writes_groups {
+        groups::refuse_fields_of_hits(&request)?;
+    }
     if let Some(name) = &args.keep {
-        let may_not_repeat = request.rank.is_some() && record::is_approximate(&request);
-        ensure!(!(output.is_repeatable() && may_not_repeat), exit::usage(KEEP_NEEDS_EXACT));
+        ensure!(!output.is_repeatable() || may_be_kept(&request), exit::usage(KEEP_NEEDS_EXACT));
         let catalog = settings.connect().await?;
         keeping::keep(vec![&mut request], &args.table, name, &mut client, &catalog).await?;
     }
-    let wants_hits = request.limit.map_or(request.select.is_some(), |hits| hits > 0)
-        || extent != OutputExtent::Page;
-    if request.has_aggregates() && !wants_hits && !output.has_whole_answers() {
+    if writes_groups {
         return write_groups(SearchRequest { limit: Some(0), ..request }, client, output).await;
     }
     let limit = match extent {
@@ -147,15 +159,20 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
         request.priority.get_or_insert(Priority::Bulk);
     }
-    if let Some((file, rows)) = export
+    if let Some((source, rows)) = &export
         && let Some((wide, chosen)) =
-            repeat::widened(&request, limit, &file, rows, &mut client).await?
+            repeat::widened(&request, limit, &source.path, *rows, &mut client).await?
     {
         (request, extent) =
             (SearchRequest { limit: Some(EXPORT_PAGE_HITS), ..wide }, OutputExtent::All);
         output.write_only(chosen);
     }
     write_answer(request, client, output, extent, recorded).await
+}
+
+/// Whether a kept snapshot is enough to repeat `request`.
+fn may_be_kept(request: &SearchRequest) -> bool {
+    request.rank.is_none() || !record::is_approximate(request)
 }
 
 /// How much of a ranking is written.
@@ -179,7 +196,7 @@ fn read_input(file: &Path) -> io::Result<Vec<u8>> {
 
 /// Prints one page as a table.
 pub async fn print_table(request: SearchRequest, client: ApiClient) -> anyhow::Result<()> {
-    write_answer(request, client, Output::create(None, None)?, OutputExtent::Page, None).await
+    write_answer(request, client, Output::standard(Format::Table), OutputExtent::Page, None).await
 }
 
 /// A page whose size no flag has set `may_shrink` until it fits.

@@ -23,13 +23,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-use super::csv;
-use super::draft::DraftFile;
+use super::csv::CsvText;
 use super::groups::GroupRows;
+use super::places::Destination;
 use super::record::ExportRecord;
-use super::repeat::{Chosen, Digest, Scores};
+use super::repeat::{Chosen, Comparison};
 use crate::exit;
 use crate::http::ARROW_STREAM;
+use crate::settings::Settings;
 
 const FOREIGN_ANSWER: &str = "the answer is not lakepin's";
 const OTHER_COLUMNS: &str =
@@ -48,8 +49,21 @@ pub enum Format {
     /// One hit a line
     #[value(alias = "ndjson")]
     Jsonl,
+    /// For spreadsheets: text that they would run as a formula gains a leading '
     Csv,
+    /// For programs: all text is as it is in the table
+    RawCsv,
     Parquet,
+}
+
+impl Format {
+    fn csv(self) -> Option<CsvText> {
+        match self {
+            Self::Csv => Some(CsvText::Guarded),
+            Self::RawCsv => Some(CsvText::Raw),
+            _ => None,
+        }
+    }
 }
 
 type Sink = Box<dyn Write + Send>;
@@ -57,22 +71,27 @@ type Sink = Box<dyn Write + Send>;
 pub struct Output {
     format: Format,
     sink: BufWriter<Sink>,
-    draft: Option<DraftFile>,
+    /// Absent for standard output.
+    destination: Option<Destination>,
     /// Those of the first page, where all pages must have the same.
     columns: Option<SchemaRef>,
     query: Option<(TableName, SearchRequest)>,
     page_rows: Option<u64>,
     /// As in an [`ExportRecord`].
     chosen_sides: Vec<String>,
-    /// The rows that a repeat must give, and those that it has given.
-    repeat: Option<(Digest, Digest, Scores)>,
+    repeat: Option<Comparison>,
     chosen: Option<Chosen>,
     /// It writes to memory, from which each page moves on to `sink`.
     parquet: Option<ArrowWriter<Vec<u8>>>,
 }
 
 impl Output {
-    pub fn create(format: Option<Format>, path: Option<PathBuf>) -> anyhow::Result<Self> {
+    pub fn create(
+        format: Option<Format>,
+        path: Option<PathBuf>,
+        retries: u32,
+        settings: &Settings,
+    ) -> anyhow::Result<Self> {
         let extension = path.as_deref().and_then(Path::extension).map(OsStr::to_string_lossy);
         let format = match (format, extension) {
             (Some(format), _) => format,
@@ -80,22 +99,21 @@ impl Output {
                 .map_err(|_| exit::usage(format!("give a --format for a .{extension} file")))?,
             (None, None) => Format::Table,
         };
-        let (sink, draft) = match path {
-            Some(path) => {
-                let (file, draft) = DraftFile::open(&path)
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-                (Box::new(file) as Sink, draft)
-            }
-            None => {
-                let is_fit = format != Format::Parquet || !io::stdout().is_terminal();
-                ensure!(is_fit, exit::usage("Parquet needs --output or a pipe"));
-                (Box::new(io::stdout()) as Sink, None)
-            }
+        let Some(path) = path else {
+            let is_fit = format != Format::Parquet || !io::stdout().is_terminal();
+            ensure!(is_fit, exit::usage("Parquet needs --output or a pipe"));
+            return Ok(Self::standard(format));
         };
-        Ok(Self {
+        let (file, destination) = Destination::open(&path, retries, settings)?;
+        let sink = BufWriter::new(Box::new(file) as Sink);
+        Ok(Self { sink, destination: Some(destination), ..Self::standard(format) })
+    }
+
+    pub fn standard(format: Format) -> Self {
+        Self {
             format,
-            sink: BufWriter::new(sink),
-            draft,
+            sink: BufWriter::new(Box::new(io::stdout())),
+            destination: None,
             columns: None,
             query: None,
             page_rows: None,
@@ -103,11 +121,11 @@ impl Output {
             repeat: None,
             chosen: None,
             parquet: None,
-        })
+        }
     }
 
     pub fn is_terminal(&self) -> bool {
-        self.draft.is_none() && io::stdout().is_terminal()
+        self.destination.as_ref().is_none_or(Destination::is_direct) && io::stdout().is_terminal()
     }
 
     /// Whether it records its query, for a repeat.
@@ -122,7 +140,7 @@ impl Output {
 
     /// What to ask the node for.
     pub fn media_type(&self) -> &'static str {
-        let needs_types = matches!(self.format, Format::Csv | Format::Parquet);
+        let needs_types = self.format == Format::Parquet || self.format.csv().is_some();
         if needs_types { ARROW_STREAM } else { "application/json" }
     }
 
@@ -152,9 +170,9 @@ impl Output {
         (self.query, self.page_rows) = (Some((table, query)), page_rows);
     }
 
-    /// Makes it fail unless it gets these `rows`, with these `scores`.
-    pub fn expect_rows(&mut self, rows: Digest, scores: Scores) {
-        self.repeat = Some((rows, Digest::new(rows.has_scores), scores));
+    /// Makes it fail unless its rows pass this `comparison`.
+    pub fn expect_rows(&mut self, comparison: Comparison) {
+        self.repeat = Some(comparison);
     }
 
     /// Makes it leave out all hits but the `chosen`.
@@ -174,19 +192,19 @@ impl Output {
             if let Some(chosen) = &self.chosen {
                 hits = chosen.among(&hits)?;
             }
-            if let Some((_, written, scores)) = &mut self.repeat {
-                written.add_all(&hits)?;
-                scores.compare_all(&hits)?;
+            if let Some(comparison) = &mut self.repeat {
+                comparison.add_all(&hits)?;
             }
             let is_first = self.columns.is_none();
             let columns = self.columns.get_or_insert_with(|| hits.schema());
             ensure!(*columns == hits.schema(), exit::usage(OTHER_COLUMNS));
-            if is_first && self.format == Format::Csv {
-                csv::write_header(columns, &mut self.sink)?;
-            }
-            match self.format {
-                Format::Csv => csv::write_rows(&hits, &mut self.sink)?,
-                _ => self.write_parquet(&hits, &answer)?,
+            match self.format.csv() {
+                Some(csv) if is_first => {
+                    csv.write_header(columns, &mut self.sink)?;
+                    csv.write_rows(&hits, &mut self.sink)?;
+                }
+                Some(csv) => csv.write_rows(&hits, &mut self.sink)?,
+                None => self.write_parquet(&hits, &answer)?,
             }
             return Ok((hits.num_rows() as u64, answer));
         }
@@ -195,10 +213,9 @@ impl Output {
         if let Some(chosen) = &self.chosen {
             answer.hits.retain(|hit| chosen.holds(&hit.file, hit.position));
         }
-        if let Some((_, written, scores)) = &mut self.repeat {
+        if let Some(comparison) = &mut self.repeat {
             for hit in &answer.hits {
-                written.add(&hit.file, hit.position, hit.score);
-                scores.compare(&hit.file, hit.position, hit.score)?;
+                comparison.add(&hit.file, hit.position, hit.score)?;
             }
         }
         match self.format {
@@ -228,7 +245,8 @@ impl Output {
             Format::Json | Format::Jsonl => {
                 groups.objects().try_for_each(|group| write_line(&group, &mut self.sink))?;
             }
-            Format::Csv => groups.write_csv(&mut self.sink)?,
+            Format::Csv => groups.write_csv(CsvText::Guarded, &mut self.sink)?,
+            Format::RawCsv => groups.write_csv(CsvText::Raw, &mut self.sink)?,
             Format::Parquet => self.write_parquet(&groups.to_arrow()?, answer)?,
         }
         Ok(())
@@ -238,19 +256,14 @@ impl Output {
         let writer = match &mut self.parquet {
             Some(writer) => writer,
             None => {
-                let mut about =
-                    vec![("snapshot".to_owned(), serde_json::to_string(&answer.snapshot)?)];
-                if let Some((table, query)) = &self.query {
-                    let record = ExportRecord::new(table, query, self.page_rows, answer);
-                    about.push(("query".into(), serde_json::to_string(&record.query)?));
-                    about.extend(record.page_rows.map(|it| ("page_rows".into(), it.to_string())));
-                    if !self.chosen_sides.is_empty() {
-                        about.push((
-                            "chosen_sides".into(),
-                            serde_json::to_string(&self.chosen_sides)?,
-                        ));
+                let about = match &self.query {
+                    Some((table, query)) => {
+                        let record = ExportRecord::new(table, query, self.page_rows, answer);
+                        ExportRecord { chosen_sides: self.chosen_sides.clone(), ..record }
+                            .pairs()?
                     }
-                }
+                    None => vec![("snapshot".into(), serde_json::to_string(&answer.snapshot)?)],
+                };
                 self.parquet.insert(parquet_writer(Vec::new(), &hits.schema(), about)?)
             }
         };
@@ -259,10 +272,7 @@ impl Output {
     }
 
     pub fn finish(mut self) -> anyhow::Result<()> {
-        if let Some((expected, written, scores)) = self.repeat.take() {
-            expected.check(written)?;
-            scores.check()?;
-        }
+        self.repeat.take().map_or(Ok(()), Comparison::check)?;
         if self.format == Format::Parquet && self.parquet.is_none() {
             // No query of a batch was answered.
             let schema = Schema::new(vec![Field::new(QUERY_COLUMN, DataType::Int64, true)]);
@@ -272,7 +282,7 @@ impl Output {
             self.sink.write_all(&writer.into_inner()?)?;
         }
         self.sink.flush()?;
-        Ok(self.draft.map_or(Ok(()), DraftFile::publish)?)
+        self.destination.map_or(Ok(()), Destination::publish)
     }
 }
 

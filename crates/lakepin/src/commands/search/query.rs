@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, Utc};
+use itertools::Itertools;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
     Combine, Rank, SearchRequest, SideSnapshot, SnapshotChoice, SnapshotId, TextMode, parse_time,
@@ -70,7 +71,7 @@ pub struct QueryArgs {
     /// Answer from exactly this snapshot
     #[arg(long, value_name = "ID", group = "when", allow_negative_numbers = true)]
     snapshot: Option<i64>,
-    /// Answer from the snapshot that this tag names
+    /// Answer from the snapshot that this tag names. Subqueries read it too, in each table that has it
     #[arg(long = "ref", value_name = "TAG", group = "when")]
     tag: Option<String>,
     /// Answer from the snapshot that was the head at this ISO 8601 time, by default in UTC
@@ -87,7 +88,7 @@ pub struct QueryArgs {
     deadline_ms: Option<u64>,
     /// List what cannot be read instead of failing
     #[arg(long)]
-    allow_partial: bool,
+    pub allow_partial: bool,
     /// Only the best hit of each value of this filter column
     #[arg(long, value_name = "COL")]
     distinct_by: Option<String>,
@@ -238,6 +239,11 @@ impl QueryArgs {
         // its answer.
         if self.as_of.is_some() && (base.snapshot.is_some() || base.reading.is_some()) {
             side_snapshots.retain(|_, it| it.as_ref().is_some_and(|it| it.schema_id().is_none()));
+        }
+        if let Some(table) =
+            self.side_snapshot.iter().map(|it| it.0.to_lowercase()).duplicates().next()
+        {
+            bail!(exit::usage(format!("--side-snapshot names {table} twice")));
         }
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());

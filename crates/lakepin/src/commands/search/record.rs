@@ -6,15 +6,18 @@ use std::path::Path;
 use anyhow::Context;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    AnswerBody, SearchRequest, SnapshotChoice, SnapshotName, sides_to_repeat,
+    AnswerBody, MineRequest, Mining, SearchRequest, SnapshotChoice, SnapshotName, sides_to_repeat,
 };
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::reader::ChunkReader;
+use serde_json::to_string;
 
 pub struct ExportRecord {
     /// Without a `limit`, it stands for all hits.
     pub query: SearchRequest,
+    /// What `mine` made of its ranking, if that wrote the file. No `limit` is then the default one.
+    pub mining: Option<Mining>,
     pub snapshot: Option<SnapshotName>,
     /// The size of its pages, if the hits depend on it.
     pub page_rows: Option<u64>,
@@ -45,7 +48,23 @@ impl ExportRecord {
             ..query.clone().without_counts()
         };
         let page_rows = page_rows.filter(|rows| *rows > 0 && is_approximate(&query));
-        Self { query, snapshot: first.snapshot.clone(), page_rows, chosen_sides: Vec::new() }
+        let (snapshot, chosen_sides) = (first.snapshot.clone(), Vec::new());
+        Self { query, mining: None, snapshot, page_rows, chosen_sides }
+    }
+
+    /// As a file's metadata holds it.
+    pub fn pairs(self) -> serde_json::Result<Vec<(String, String)>> {
+        let Self { query: search, mining, snapshot, page_rows, chosen_sides } = self;
+        let request = match mining {
+            Some(mining) => ("mine", to_string(&MineRequest { search, mining })?),
+            None => ("query", to_string(&search)?),
+        };
+        let mut pairs = vec![("snapshot", to_string(&snapshot)?), request];
+        pairs.extend(page_rows.map(|rows| ("page_rows", rows.to_string())));
+        if !chosen_sides.is_empty() {
+            pairs.push(("chosen_sides", to_string(&chosen_sides)?));
+        }
+        Ok(pairs.into_iter().map(|(key, json)| (key.to_owned(), json)).collect())
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -55,8 +74,13 @@ impl ExportRecord {
             let value = pairs.find(|pair| pair.key == key).and_then(|pair| pair.value.as_deref());
             value.context("it records no query")
         };
+        let (query, mining) = match json("mine").ok().map(serde_json::from_str).transpose()? {
+            Some(MineRequest { search, mining }) => (search, Some(mining)),
+            None => (serde_json::from_str(json("query")?)?, None),
+        };
         Ok(Self {
-            query: serde_json::from_str(json("query")?)?,
+            query,
+            mining,
             snapshot: serde_json::from_str(json("snapshot")?)?,
             page_rows: json("page_rows").ok().map(str::parse).transpose()?,
             chosen_sides: serde_json::from_str(json("chosen_sides").unwrap_or("[]"))?,

@@ -1,22 +1,26 @@
-//! `lakepin search --repeat`: the rows of an export again, or a refusal that names what changed.
+//! `--repeat`: the rows of an export or a mined set again, or a refusal that names what changed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema};
+use iceberg::spec::MAIN_BRANCH;
 use itertools::izip;
 use lakepin_lake::TableName;
-use lakepin_query::api::{ErrorCode, Reading, SearchRequest, SnapshotChoice, SnapshotId};
+use lakepin_query::api::{
+    ErrorCode, Reading, SearchRequest, SideSnapshots, SnapshotChoice, SnapshotId,
+};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 
 use super::ApiClient;
+use super::places::Source;
 use super::query::QueryArgs;
 use super::record::{ExportRecord, footer_of, is_approximate};
 use crate::exit;
@@ -35,16 +39,27 @@ pub struct Recorded {
     pub page_rows: Option<u64>,
 }
 
-/// The query that an export records, with the `flags` applied. Unless they ask for another snapshot,
+/// What `source` records, unless it was written by the other one of `search` and `mine`.
+pub fn record_of(source: &Source, is_mined: bool) -> anyhow::Result<ExportRecord> {
+    let record = ExportRecord::read(&source.path).with_context(|| source.unreadable())?;
+    if record.mining.is_some() != is_mined {
+        let writer = if is_mined { "search" } else { "mine" };
+        let cause =
+            anyhow::anyhow!("`{writer}` wrote it, so give it to `lakepin {writer} --repeat`");
+        return Err(cause.context(source.unreadable()));
+    }
+    Ok(record)
+}
+
+/// The query of the `record` of `source`, with the `flags` applied. Unless they ask for another snapshot,
 /// it comes with what it must agree with. Last come the tables whose snapshots a user has chosen.
 pub async fn repeated(
-    file: &Path,
+    source: &Source,
+    record: ExportRecord,
     flags: &QueryArgs,
     table: &TableName,
     client: &mut ApiClient,
 ) -> anyhow::Result<(SearchRequest, Option<Recorded>, Vec<String>)> {
-    let unreadable = || exit::usage(format!("cannot repeat {}", file.display()));
-    let record = ExportRecord::read(file).with_context(unreadable)?;
     let (mut unfixed, ExportRecord { mut query, snapshot, page_rows, .. }) =
         (record.unfixed(), record);
     let mut request = flags.applied_to(query.clone(), table)?;
@@ -53,7 +68,13 @@ pub async fn repeated(
         // A time also chooses the snapshots that subqueries read.
         let chooses_sides = matches!(request.snapshot, Some(SnapshotChoice::AsOf(_)))
             && !query.side_snapshots.is_empty();
-        if chooses_sides || named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
+        let mut answered = query.side_snapshots.clone();
+        answered.retain(|table, _| !unfixed.side_snapshots.contains_key(table));
+        if chooses_sides
+            || named.is_none()
+            || named != snapshot.as_ref().map(|it| it.id)
+            || names_other_sides(&request.snapshot, answered, table, client).await?
+        {
             unfixed.side_snapshots.retain(|_, _| !chooses_sides);
             let request = flags.applied_to(unfixed, table)?;
             let chosen_sides = request.side_snapshots.keys().cloned().collect();
@@ -79,8 +100,8 @@ pub async fn repeated(
             ..query.without_counts()
         };
     let is_fused = request.rank.is_some();
-    let rows = is_same.then(|| Digest::of_file(file, is_fused));
-    let rows = rows.transpose().with_context(unreadable)?;
+    let rows = is_same.then(|| Digest::of_file(&source.path, is_fused));
+    let rows = rows.transpose().with_context(|| source.unreadable())?;
 
     if let Some(recorded) = &snapshot {
         request.reading.get_or_insert(Reading::of_schema(recorded.schema_id));
@@ -90,6 +111,26 @@ pub async fn repeated(
     let chosen_sides = flags.applied_to(unfixed, table)?.side_snapshots.into_keys().collect();
     let recorded = Recorded { snapshot: snapshot.map(|it| it.id), rows, page_rows };
     Ok((request, Some(recorded), chosen_sides))
+}
+
+/// Whether `choice` is a ref that has another snapshot in one of the tables whose `sides` answered.
+async fn names_other_sides(
+    choice: &Option<SnapshotChoice>,
+    sides: SideSnapshots,
+    searched: &TableName,
+    client: &ApiClient,
+) -> anyhow::Result<bool> {
+    if !matches!(choice, Some(SnapshotChoice::Ref(name)) if name != MAIN_BRANCH) {
+        return Ok(false);
+    }
+    let searched = searched.to_string();
+    for (table, side) in sides.into_iter().filter(|it| !it.0.eq_ignore_ascii_case(&searched)) {
+        let named = named_by(choice.clone(), &mut client.for_table(&table)).await?;
+        if named.is_some() && named.map(SnapshotChoice::Exact) != side.map(|it| it.choice()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The snapshot that answers for `snapshot`, if there is one.
@@ -124,42 +165,65 @@ pub async fn leave_moved_ref(
     Ok(has_moved)
 }
 
+/// Holds the rows of a repeat to those of its file.
+pub struct Comparison {
+    expected: Digest,
+    written: Digest,
+    scores: Scores,
+}
+
+impl Comparison {
+    /// With the file of `source`, which has the `expected` rows.
+    pub fn new(source: &Source, expected: Digest) -> anyhow::Result<Self> {
+        let (written, scores) = (Digest::new(expected.has_scores), Scores::of_file(&source.path)?);
+        Ok(Self { expected, written, scores })
+    }
+
+    pub fn add(&mut self, file: &str, position: u64, score: Option<f64>) -> anyhow::Result<()> {
+        self.written.add(file, position, score);
+        self.scores.compare(file, position, score)
+    }
+
+    pub fn add_all(&mut self, hits: &RecordBatch) -> anyhow::Result<()> {
+        about(hits)?.try_for_each(|(score, file, position)| self.add(file, position, score))
+    }
+
+    pub fn check(self) -> anyhow::Result<()> {
+        self.expected.check(self.written)?;
+        self.scores.check()
+    }
+}
+
 /// Stands for a set of a snapshot's rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Digest {
     /// Only fused scores are the same to the last bit. [`Scores`] compares the others.
-    pub has_scores: bool,
+    has_scores: bool,
     rows: u64,
     sum: u64,
 }
 
 impl Digest {
-    pub fn new(has_scores: bool) -> Self {
+    fn new(has_scores: bool) -> Self {
         Self { has_scores, rows: 0, sum: 0 }
     }
 
-    pub fn add(&mut self, file: &str, position: u64, score: Option<f64>) {
+    fn add(&mut self, file: &str, position: u64, score: Option<f64>) {
         let score = score.filter(|_| self.has_scores).map(f64::to_bits);
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((file, position, score));
         (self.rows, self.sum) = (self.rows + 1, self.sum.wrapping_add(hash));
     }
 
-    /// Adds `hits` whose last three columns are their scores, files and positions.
-    pub fn add_all(&mut self, hits: &RecordBatch) -> anyhow::Result<()> {
-        about(hits)?.for_each(|(score, file, position)| self.add(file, position, score));
-        Ok(())
-    }
-
     fn of_file(path: &Path, has_scores: bool) -> anyhow::Result<Self> {
         let mut digest = Self::new(has_scores);
         for hits in last_columns(path)? {
-            digest.add_all(&hits?)?;
+            about(&hits?)?.for_each(|(score, file, position)| digest.add(file, position, score));
         }
         Ok(digest)
     }
 
     /// Fails unless the `repeat` has the rows of this export.
-    pub fn check(self, repeat: Self) -> anyhow::Result<()> {
+    fn check(self, repeat: Self) -> anyhow::Result<()> {
         let cause = format!(
             "the repeat's {} rows are not the export's {}: the index was rebuilt since, or the file \
              was edited. A fused ranking outlasts a rebuild only with --exact",
@@ -172,37 +236,34 @@ impl Digest {
 
 /// Compares the score of each hit of a repeat with that in its export. Both have nearly the same order,
 /// so it reads the file as the hits come.
-pub struct Scores {
+struct Scores {
     unread: ParquetRecordBatchReader,
-    unmatched: HashMap<(String, u64), Option<f64>>,
+    unmatched: HashMap<(String, u64), f64>,
     differing: u64,
 }
 
 impl Scores {
-    pub fn of_file(path: &Path) -> anyhow::Result<Self> {
+    fn of_file(path: &Path) -> anyhow::Result<Self> {
         Ok(Self { unread: last_columns(path)?, unmatched: HashMap::new(), differing: 0 })
     }
 
-    pub fn compare(&mut self, file: &str, position: u64, score: Option<f64>) -> anyhow::Result<()> {
+    fn compare(&mut self, file: &str, position: u64, score: Option<f64>) -> anyhow::Result<()> {
         let Some(score) = score else { return Ok(()) };
         let address = (file.to_owned(), position);
         while !self.unmatched.contains_key(&address) {
             let Some(hits) = self.unread.next().transpose()? else { break };
-            let entry = |(score, file, position): (_, &str, _)| ((file.into(), position), score);
-            self.unmatched.extend(about(&hits)?.map(entry));
+            let entry = |(score, file, position): (Option<_>, &str, _)| {
+                score.map(|score| ((file.into(), position), score))
+            };
+            self.unmatched.extend(about(&hits)?.filter_map(entry));
         }
         let is_near =
             |old: f64| old == score || (old - score).abs() <= ROUNDING * score.abs().max(1.0);
-        self.differing +=
-            u64::from(!self.unmatched.remove(&address).flatten().is_some_and(is_near));
+        self.differing += u64::from(!self.unmatched.remove(&address).is_some_and(is_near));
         Ok(())
     }
 
-    pub fn compare_all(&mut self, hits: &RecordBatch) -> anyhow::Result<()> {
-        about(hits)?.try_for_each(|(score, file, position)| self.compare(file, position, score))
-    }
-
-    pub fn check(&self) -> anyhow::Result<()> {
+    fn check(&self) -> anyhow::Result<()> {
         let cause = format!(
             "{} of the repeat's scores are not the export's: the index was rebuilt since, or the file \
              was edited",
@@ -214,12 +275,11 @@ impl Scores {
 }
 
 /// The addresses of an export's hits.
-#[derive(Default)]
-pub struct Chosen(HashSet<(String, u64)>);
+pub struct Chosen(HashMap<String, HashSet<u64>>);
 
 impl Chosen {
     pub fn holds(&self, file: &str, position: u64) -> bool {
-        self.0.contains(&(file.to_owned(), position))
+        self.0.get(file).is_some_and(|positions| positions.contains(&position))
     }
 
     pub fn among(&self, hits: &RecordBatch) -> anyhow::Result<RecordBatch> {
@@ -258,36 +318,52 @@ pub async fn widened(
     if found == rows || found.rows != rows.rows {
         return Ok(None);
     }
-    let (mut chosen, mut farthest) = (Chosen::default(), f64::MIN);
-    for hits in last_columns(file)? {
-        for (score, file, position) in about(&hits?)? {
-            chosen.0.insert((file.to_owned(), position));
-            farthest = farthest.max(score.unwrap_or(farthest));
-        }
-    }
+    let (hits, farthest) = hits_of(file)?;
     vector.max_distance = Some(farthest + farthest.abs() * ROUNDING);
+    let chosen =
+        Chosen(hits.into_iter().map(|(file, it)| (file, it.into_iter().collect())).collect());
     let request = SearchRequest { vector: Some(vector), distinct_by: None, ..request.clone() };
     Ok(Some((request, chosen)))
 }
 
-/// The score, file and position of each of `hits`, which are its last three columns.
-fn about(hits: &RecordBatch) -> anyhow::Result<impl Iterator<Item = (Option<f64>, &str, u64)>> {
-    let about = hits.columns().last_chunk().and_then(|[scores, files, positions]| {
-        let scores = scores.as_primitive_opt::<Float64Type>()?;
-        Some((scores, files.as_string_opt::<i32>()?, positions.as_primitive_opt::<Int64Type>()?))
-    });
-    let (scores, files, positions) =
-        about.context("its last columns are not `_score`, `_file` and `_position`")?;
-    let files = files.iter().map(Option::unwrap_or_default);
-    Ok(izip!(scores, files, positions.values().iter().map(|position| *position as u64)))
+/// The positions of the rows of a file that have a score, by data file, and the greatest score.
+pub fn hits_of(file: &Path) -> anyhow::Result<(BTreeMap<String, Vec<u64>>, f64)> {
+    let (mut rows, mut farthest) = (BTreeMap::<_, Vec<_>>::new(), f64::MIN);
+    for batch in last_columns(file)? {
+        for (score, file, position) in about(&batch?)? {
+            let Some(score) = score else { continue };
+            rows.entry(file.to_owned()).or_default().push(position);
+            farthest = farthest.max(score);
+        }
+    }
+    Ok((rows, farthest))
 }
 
-/// Reads those three columns of an export.
+/// The place of `_score`, which `_file`, `_position` and perhaps `_clip` follow. Their names get more
+/// underscores where the table has such columns.
+fn place_of_score(schema: &Schema) -> anyhow::Result<usize> {
+    let kinds: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
+    let about = [DataType::Float64, DataType::Utf8, DataType::Int64];
+    let place = kinds.windows(about.len()).rposition(|it| it == about);
+    let place = place.filter(|place| kinds.len() - place <= about.len() + 1);
+    place.context("its last columns are not `_score`, `_file` and `_position`")
+}
+
+/// The score, file and position of each of `hits`.
+fn about(hits: &RecordBatch) -> anyhow::Result<impl Iterator<Item = (Option<f64>, &str, u64)>> {
+    let columns = &hits.columns()[place_of_score(hits.schema_ref())?..];
+    let scores = columns[0].as_primitive::<Float64Type>();
+    let files = columns[1].as_string::<i32>().iter().map(Option::unwrap_or_default);
+    let positions = columns[2].as_primitive::<Int64Type>().values();
+    Ok(izip!(scores, files, positions.iter().map(|position| *position as u64)))
+}
+
+/// Reads those three columns of a file.
 fn last_columns(path: &Path) -> anyhow::Result<ParquetRecordBatchReader> {
     let file = std::fs::File::open(path)?;
     let metadata = ArrowReaderMetadata::try_new(footer_of(&file)?.into(), Default::default())?;
     let file = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-    let last_three = (0..file.schema().fields().len()).rev().take(3);
-    let about = ProjectionMask::roots(file.parquet_schema(), last_three);
+    let first = place_of_score(file.schema())?;
+    let about = ProjectionMask::roots(file.parquet_schema(), first..first + 3);
     Ok(file.with_projection(about).build()?)
 }

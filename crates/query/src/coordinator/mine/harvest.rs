@@ -144,7 +144,7 @@ impl Harvest {
                     let piece = piece?;
                     batch_rows = (BATCH_BYTES * rows.len() / piece.len()).clamp(1, MOST_BATCH_ROWS);
                     self.sent += rows.len();
-                    outlet.send(piece).await;
+                    outlet.send_rows(piece).await;
                 }
             }
         }

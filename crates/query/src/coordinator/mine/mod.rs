@@ -1,7 +1,8 @@
 //! `mine`: up to a million hits of one snapshot, kept apart and widened to clips, as one Arrow stream.
 //!
 //! It first finds all hits: `nearest` goes down a vector ranking, and `rankings` has the others. `clips`
-//! adds the rows around them. Only then does the `harvest` fetch the selected columns and send them to the
+//! adds the rows around them, once `repeating` has held them to an earlier answer's.
+//! Only then does the `harvest` fetch the selected columns and send them to the
 //! `outlet`. All that work is cut into `steps`, each of which waits for its turn in the bulk lane.
 
 mod clips;
@@ -10,6 +11,7 @@ mod nearest;
 mod outlet;
 mod plan;
 mod rankings;
+mod repeating;
 mod steps;
 mod unread;
 
@@ -47,6 +49,7 @@ use crate::protocol::RowId;
 use harvest::Harvest;
 use outlet::Outlet;
 use plan::MinePlan;
+use repeating::Repeat;
 use steps::Steps;
 
 /// Its calls have no deadline of their own, since the steps watch for progress.
@@ -69,6 +72,8 @@ struct MiningJob {
     /// It is bulk, and has its `now` but no `limit`.
     search: SearchRequest,
     mining: Mining,
+    /// Absent if the ranking is exact.
+    repeat: Option<Repeat>,
     limit: usize,
     staleness: Staleness,
     sides: Mutex<Sides>,
@@ -133,13 +138,14 @@ impl MiningJob {
     async fn new(
         node: Arc<Node>,
         table: &str,
-        MineRequest { search, mining }: MineRequest,
+        MineRequest { mut search, mut mining }: MineRequest,
         limit: usize,
         Arrival { record, at, rights }: Arrival,
         outlet: Arc<Outlet>,
     ) -> std::result::Result<(Self, Arc<Version>, Origin), QueryError> {
         let (deadline, freshness) =
             (at + patience_of(&search), freshness_of(search.max_staleness_ms, at)?);
+        let repeat = Repeat::of(&mut search, &mut mining, limit)?;
         let is_named = names_one_snapshot(&search.snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, node.tables.table_named(table)).await.map_err(late)??;
@@ -163,7 +169,8 @@ impl MiningJob {
         let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
         let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
         let sides = sides.into();
-        let job = Self { node, table, record, search, mining, limit, staleness, sides, outlet };
+        let job =
+            Self { node, table, record, search, mining, repeat, limit, staleness, sides, outlet };
         Ok((job, version, origin))
     }
 
@@ -230,6 +237,7 @@ impl MiningJob {
         *self.sides.lock() = sides;
         (query.plan.limit, query.dispatch.rules.has_origin) = (self.limit, true);
         let plan = MinePlan::new(&self.mining, &query)?;
+        self.repeat.iter().try_for_each(|repeat| repeat.check_question(&query.about()))?;
         let left_out = timeout_at(deadline, query.left_out()).await.map_err(late)??;
         self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness, left_out)?);
         // Only a query that holds no memory may wait for some.
@@ -251,7 +259,11 @@ impl MiningJob {
                 harvest
             }
             None => {
-                let hits = rankings::hits(&steps, &plan, &self.outlet).await?;
+                let among = self.repeat.as_ref().and_then(Repeat::among);
+                let hits = rankings::hits(&steps, &plan, among, &self.outlet).await?;
+                if let Some(repeat) = &self.repeat {
+                    self.outlet.note_reading(repeat.check(query.about(), &hits)?);
+                }
                 self.outlet.note_hits(hits.len());
                 harvest.insert(match &plan.window {
                     Some(window) => clips::around(&steps, window, hits).await?,

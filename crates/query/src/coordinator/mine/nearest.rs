@@ -15,6 +15,7 @@ use lakepin_segment::vector::values;
 use lakepin_separation::{Crew, RankedVector, Separation, Slot, VectorSlots};
 
 use super::MinedRow;
+use super::repeating::Among;
 use super::steps::Steps;
 use super::unread::Unread;
 use crate::admission::{Reservation, Use, cores};
@@ -61,18 +62,20 @@ struct Descent<'a> {
     /// The values of `distinct_by` whose best row has been ranked.
     groups: HashSet<u64>,
     separation: Option<Separation>,
+    among: Option<&'a Among>,
     hits: Vec<RescoredRow>,
     /// After each few thousand rows, how many had been ranked and how many of them were kept.
     history: Vec<(usize, usize)>,
     memory: Vec<Reservation>,
 }
 
-/// The first `limit` hits that lie at least `separation` apart. `note` hears how many there are so far.
+/// The first `limit` hits that lie at least `separation` apart, and are `among` some rows. `note` hears how many there are so far.
 pub async fn first(
     steps: &Steps<'_>,
     aim: &Aim,
     limit: usize,
     separation: Option<f64>,
+    among: Option<&Among>,
     note: impl Fn(usize),
 ) -> Result<Vec<MinedRow>> {
     let separation = separation.map(|least| {
@@ -89,8 +92,19 @@ pub async fn first(
     });
     let (unread, waiting, groups, hits, memory) = Default::default();
     let history = vec![(0, 0)];
-    let mut descent =
-        Descent { steps, aim, limit, unread, waiting, groups, separation, hits, history, memory };
+    let mut descent = Descent {
+        steps,
+        aim,
+        limit,
+        unread,
+        waiting,
+        groups,
+        separation,
+        among,
+        hits,
+        history,
+        memory,
+    };
     while descent.hits.len() < limit && descent.unread.frontier() < f64::INFINITY {
         let slice = descent.next_slice().await?;
         steps.run("vectors", descent.score(slice)).await?;
@@ -137,7 +151,7 @@ impl Descent<'_> {
             LARGEST_SLICE.0.min(LARGEST_SLICE.1 / size_of_val(&self.aim.query.values[..]));
         self.drop_beaten();
         if self.unread.listed.len() <= needed.min(largest) * 3 / 4 && !self.unread.is_all_listed() {
-            let is_blind = self.ranked() == 0 && self.passes_over_rows();
+            let is_blind = self.ranked() == 0 && self.passes_over_rows() || self.among.is_some();
             let rows = if is_blind { FIRST_LISTED * self.limit } else { 2 * needed };
             self.cover(Unread::most_held(rows)).await?;
             steps.run("within", self.unread.sweep(steps, self.aim, rows)).await?;
@@ -157,7 +171,11 @@ impl Descent<'_> {
 
     fn drop_beaten(&mut self) {
         let may_lead = |group: Option<u64>| group.is_none_or(|it| !self.groups.contains(&it));
-        self.unread.listed.retain(|(_, near)| may_lead(near.group));
+        let is_among = |(file, near): &RowWithFile| {
+            self.among
+                .is_none_or(|rows| rows.get(&**file).is_some_and(|it| it.contains(&near.position)))
+        };
+        self.unread.listed.retain(|row| may_lead(row.1.group) && is_among(row));
     }
 
     /// Reads the true vectors of a `slice`.

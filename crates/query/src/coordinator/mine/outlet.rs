@@ -2,7 +2,7 @@
 //!
 //! Arrow's readers take an end of input between two messages for the end of a stream. So each piece ends
 //! with the first four bytes of the next message, and a stream that lacks its last piece is malformed.
-//! *Notes* are empty batches whose custom metadata holds JSON: `progress`, `explain` or `error`.
+//! *Notes* are empty batches whose custom metadata holds JSON: `progress`, `reading`, `explain` or `error`.
 //!
 //! The schema names the snapshots, so no note can come while those are awaited or subqueries run. The
 //! stream is then kept alive with its first four bytes, one at a time.
@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::admission::{Charged, Reservation};
-use crate::api::{MineProgress, QueryError};
+use crate::api::{MineProgress, QueryError, Reading};
 
 /// Starts every message, and the mark that ends the stream.
 const CONTINUATION: [u8; 4] = [0xFF; 4];
@@ -46,6 +46,8 @@ pub struct Outlet {
     first_silence: Duration,
     progress: Mutex<MineProgress>,
     shows_progress: bool,
+    /// It takes the place of the schema's, and waits for the first rows.
+    reading: Mutex<Option<Reading>>,
 }
 
 /// How far the stream has got.
@@ -68,8 +70,8 @@ impl Outlet {
         let progress = Mutex::new(MineProgress { limit, ..MineProgress::default() });
         let sent = Mutex::new(Sent { ahead: 0, has_schema: false, at: Instant::now() });
         let first_silence = LONGEST_SILENCE.min(patience + Duration::from_secs(1));
-        let no_rows = OnceLock::new();
-        (Self { pieces, no_rows, sent, first_silence, progress, shows_progress }, reader)
+        let (no_rows, reading) = Default::default();
+        (Self { pieces, no_rows, sent, first_silence, progress, shows_progress, reading }, reader)
     }
 
     /// Gives the stream its schema, unless it has one.
@@ -83,6 +85,24 @@ impl Outlet {
 
     pub fn note_rows(&self, rows: usize) {
         self.progress.lock().rows = Some(rows);
+    }
+
+    pub fn note_reading(&self, reading: Reading) {
+        *self.reading.lock() = Some(reading);
+    }
+
+    /// Sends a piece of rows. The stream must not begin sooner for the sake of its reading, since a
+    /// failure would then lose its status.
+    pub async fn send_rows(&self, piece: Bytes) {
+        self.send_reading().await;
+        self.send(piece).await;
+    }
+
+    async fn send_reading(&self) {
+        let reading = self.reading.lock().take();
+        if let Some(reading) = reading {
+            self.send_note("reading", &reading).await;
+        }
     }
 
     pub async fn keep_alive(&self) -> Infallible {
@@ -126,7 +146,7 @@ impl Outlet {
     }
 
     /// Waits for the reader. The first piece brings the schema.
-    pub async fn send(&self, piece: Bytes) {
+    async fn send(&self, piece: Bytes) {
         let Ok(room) = self.pieces.reserve().await else { return };
         let now = Sent { ahead: 0, has_schema: true, at: Instant::now() };
         let before = std::mem::replace(&mut *self.sent.lock(), now);
@@ -146,6 +166,7 @@ impl Outlet {
 
     pub async fn end(&self, outcome: Result<(), QueryError>) {
         let Err(error) = outcome else {
+            self.send_reading().await;
             if self.shows_progress {
                 self.send_progress().await;
             }

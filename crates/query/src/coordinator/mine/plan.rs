@@ -38,7 +38,7 @@ pub fn checked_limit(search: &SearchRequest) -> Result<usize> {
 }
 
 impl MinePlan {
-    pub fn new(Mining { min_separation, window }: &Mining, query: &Query) -> Result<Self> {
+    pub fn new(Mining { min_separation, window, .. }: &Mining, query: &Query) -> Result<Self> {
         let refusal = match (min_separation, &query.plan.ranking) {
             (None, _) => None,
             (Some(..0.0), _) => Some("it is a distance, from 0 up"),

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::outlet::Outlet;
 use super::plan::MinePlan;
+use super::repeating::Among;
 use super::steps::Steps;
 use super::{MinedRow, nearest};
 use crate::admission::Use;
@@ -21,12 +22,18 @@ use crate::protocol::{Matching, Order, RankedRow};
 const PAGE_ROWS: usize = 1 << 15;
 
 /// The query's hits, best first.
-pub async fn hits(steps: &Steps<'_>, plan: &MinePlan, outlet: &Outlet) -> Result<Vec<MinedRow>> {
+pub async fn hits(
+    steps: &Steps<'_>,
+    plan: &MinePlan,
+    among: Option<&Among>,
+    outlet: &Outlet,
+) -> Result<Vec<MinedRow>> {
     let (searched, note) = (&steps.query.plan, |hits| outlet.note_hits(hits));
     let (matching, limit) = (&searched.matching, searched.limit);
     match &searched.ranking {
         RankBy::Nearest(vector) => {
-            nearest::first(steps, &aim(steps, vector).await?, limit, plan.separation, note).await
+            nearest::first(steps, &aim(steps, vector).await?, limit, plan.separation, among, note)
+                .await
         }
         RankBy::Fusion(vector) => fused(steps, &aim(steps, vector).await?, limit, note).await,
         RankBy::Bm25 => ordered(steps, matching, None, limit, note).await,
@@ -99,7 +106,7 @@ async fn fused(
     let depth = window.max(limit);
     let _memory =
         query.dispatch.node.admission.reserve(Use::Mined, 4 * depth * size_of::<(u64, Ranks)>())?;
-    let by_vector = nearest::first(steps, aim, depth, None, |hits| note(hits / 2)).await?;
+    let by_vector = nearest::first(steps, aim, depth, None, None, |hits| note(hits / 2)).await?;
     let by_text = ordered(steps, &ranked_by_words(&query.plan, aim), None, depth, |hits| {
         note((depth + hits) / 2)
     })

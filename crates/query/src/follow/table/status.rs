@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::{NestedFieldRef, Schema, Type};
-use itertools::Itertools;
+use iceberg::spec::{NestedFieldRef, Schema};
 use lakepin_segment::Columns;
-use lakepin_segment::filter::{column_path, column_type};
+use lakepin_segment::filter::{column_path, column_type, type_name};
 
 use super::FollowedTable;
 use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
@@ -147,24 +146,4 @@ fn nested_filters(schema: &Schema, columns: &Columns) -> Vec<ColumnStatus> {
 fn key_of(schema: &Schema) -> Vec<String> {
     let fields: std::collections::BTreeSet<_> = schema.identifier_field_ids().collect();
     fields.into_iter().filter_map(|field| Some(schema.name_by_field_id(field)?.into())).collect()
-}
-
-fn type_name(kind: &Type) -> String {
-    match kind {
-        Type::Primitive(primitive) => primitive.to_string(),
-        Type::List(list) => format!("list<{}>", type_name(&list.element_field.field_type)),
-        Type::Map(map) => format!(
-            "map<{}, {}>",
-            type_name(&map.key_field.field_type),
-            type_name(&map.value_field.field_type)
-        ),
-        Type::Struct(fields) => {
-            let mut fields = fields
-                .fields()
-                .iter()
-                .map(|field| format!("{}: {}", field.name, type_name(&field.field_type)));
-            format!("struct<{}>", fields.join(", "))
-        }
-        other => other.to_string(),
-    }
 }

@@ -38,7 +38,12 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        let mut map = self.column_of(resolve_path(&path.concat(), self.schema)?)?;
+        let field = resolve_path(&path.concat(), self.schema)?;
+        // Making it a filter column would not help.
+        if !type_of(self.schema, field).is_ok_and(|kind| matches!(kind, Type::Map(_))) {
+            return Ok(None);
+        }
+        let mut map = self.column_of(field)?;
         let OperandShape::Map { key: key_kind } = map.shape else { return Ok(None) };
         let key = match self.operand_at(index, depth + 1)? {
             Operand::Literal(literal) => literal.typed(key_kind).ok().flatten(),

@@ -13,13 +13,7 @@ pub(super) fn check(literal: &Literal, kind: ComparedType) -> Result<(), FilterE
         (
             Literal::Typed(ComparedType::Exact { scale }, Key::Number(digits)),
             ComparedType::Float | ComparedType::Double,
-        ) => {
-            if *scale == 0 {
-                digits.to_string()
-            } else {
-                format!("{digits}e-{scale}")
-            }
-        }
+        ) => with_point(*digits, *scale as usize),
         // The column is cast here, and several of its values may become this one.
         (
             Literal::Typed(ComparedType::Double, key @ Key::Number(rank)),
@@ -34,6 +28,14 @@ pub(super) fn check(literal: &Literal, kind: ComparedType) -> Result<(), FilterE
         _ => return Ok(()),
     };
     if is_exact(text.trim_ascii(), kind) { Ok(()) } else { Err(refusal(&text, kind)) }
+}
+
+/// A decimal as it was written, whose last `scale` `digits` follow the point.
+fn with_point(digits: i128, scale: usize) -> String {
+    let sign = if digits < 0 { "-" } else { "" };
+    let padded = format!("{:0width$}", digits.unsigned_abs(), width = scale + 1);
+    let (whole, fraction) = padded.split_at(padded.len() - scale);
+    format!("{sign}{whole}.{fraction}").trim_end_matches('.').to_owned()
 }
 
 fn refusal(text: &str, kind: ComparedType) -> FilterError {

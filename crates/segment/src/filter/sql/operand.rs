@@ -168,8 +168,10 @@ impl Operand {
             Self::Literal(_) => kind.to_string(),
         };
         let example = kind.example();
+        let is_moment = matches!(kind, ComparedType::Date | ComparedType::Timestamp { .. });
+        let relative = if is_moment { ", or now() - INTERVAL 1 DAY" } else { "" };
         FilterError(format!(
-            "cannot compare {other} with {subject}; write a value such as {example}"
+            "cannot compare {other} with {subject}; write a value such as {example}{relative}"
         ))
     }
 }

@@ -1,7 +1,8 @@
 //! Binds an expression that stands for a value.
 
 use sqlparser::ast::{
-    CastKind, CeilFloorKind, DataType, DateTimeField, Expr, TypedString, UnaryOperator, Value,
+    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, TypedString,
+    UnaryOperator, Value,
 };
 
 use super::binder::Binder;
@@ -35,7 +36,8 @@ impl Binder<'_> {
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Operand::Column),
             Expr::CompoundIdentifier(path) => self.column(path).map(Operand::Column),
             Expr::CompoundFieldAccess { root, access_chain } => {
-                let remedy = "only a map takes brackets, as in labels['key']";
+                let remedy = "only a map takes brackets, as in labels['key']; \
+                              test a list with list_contains, list_has_any or len";
                 self.entry(root, access_chain, depth)?.ok_or_else(|| unsupported(expr, remedy))
             }
             _ if is_condition(expr) => Err(unsupported(
@@ -56,7 +58,10 @@ impl Binder<'_> {
             }
             Expr::BinaryOp { left, op, right } => {
                 let value = self.arithmetic((left, op, right), depth)?;
-                let remedy = || format!("{ARITHMETIC}; a date needs quotes, as in '2026-01-01'");
+                let remedy = || match is_bare_date(expr) {
+                    true => "a date needs quotes, as in '2026-01-01'".to_owned(),
+                    false => format!("{ARITHMETIC}; store any other result in a column of its own"),
+                };
                 value.ok_or_else(|| unsupported(bare(expr), &remedy()))
             }
             Expr::Cast {
@@ -109,6 +114,17 @@ impl Binder<'_> {
             "`{name}` is a column where a value belongs; compare one column with a literal"
         )))
     }
+}
+
+/// Whether `expr` is only numbers with dashes or slashes between them.
+fn is_bare_date(mut expr: &Expr) -> bool {
+    use BinaryOperator::{Divide, Minus};
+    while let Expr::BinaryOp { left, op: Minus | Divide, right } = expr
+        && matches!(**right, Expr::Value(_))
+    {
+        expr = left;
+    }
+    matches!(expr, Expr::Value(_))
 }
 
 fn literal_of(expr: &Expr) -> Result<Literal, FilterError> {

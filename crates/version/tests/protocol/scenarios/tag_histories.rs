@@ -126,6 +126,7 @@ impl Run {
     fn check(&self, at: usize, address: &str, may_wait: bool) -> std::result::Result<bool, String> {
         let (world, tag) = &self.histories[at];
         let expected = match tag {
+            Tag::Absent if self.noted.is_some() => Err(Resolution::LostTag),
             Tag::Absent => Err(Unknown),
             _ => self.definition_of(*tag).ok_or(UnknownDefinition),
         };
