@@ -11,7 +11,7 @@ import pyiceberg.table.update.snapshot
 import pytest
 from changes import writer
 from changes.catalogs import await_record, stop
-from changes.checks import index_status, pins
+from changes.checks import index_status, pins, refusal
 from harness import FRAME_INDEX, Service, eventually, frames
 from harness.relay import Relay
 from harness.rest import RestCatalog
@@ -265,15 +265,26 @@ def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
     assert ENDLESS in ages(table)
 
 
-@pytest.mark.parametrize("manifests", ["3", "100"])
-def test_such_a_guard_gets_no_commit_beside_an_old_writer(own_lake, manifests):
-    merges = {"commit.manifest.min-count-to-merge": manifests}
-    table = with_an_ageing_guard(own_lake, merges, {"trino_query_id": "1"})
-    commits, service = len(states(table)), Service(own_lake, nodes=1)
+@pytest.mark.parametrize(
+    ("properties", "summary"),
+    [
+        ({"owner": "trino"}, {"trino_query_id": "1"}),
+        ({"write.metadata.delete-after-commit.enabled": "true"}, {}),
+    ],
+    ids=["old trino", "deleted metadata"],
+)
+def test_a_table_with_such_a_guard_and_a_suspended_consent_is_refused(
+    own_lake, properties, summary
+):
+    """L80. It gets no commit either, until the operator orders one."""
+    table = with_an_ageing_guard(own_lake, properties, summary)
+    written, service = table.metadata_location, Service(own_lake, nodes=1)
+    eventually(lambda: "index commits" in (service.folder / "indexer-0.log").read_text())
+    eventually(lambda: "index commits" in refusal(service, table, deadline_ms=2000).message)
+    assert table.refresh().metadata_location == written
+    own_lake.lakepin("index", "commits", NAME, "off")
+    assert ages(table) == [ENDLESS] * 2
     service.catch_up(table)
-    writer.append(table, frames(20, 10))
-    service.catch_up(table)
-    assert ENDLESS not in ages(table) and len(states(table)) == commits + 1
 
 
 @pytest.mark.parametrize("command", [["index", "drop", NAME], ["keep", NAME, "paper", "--release"]])

@@ -13,7 +13,7 @@ use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::tags::{has_two_endless_tags, last_guard};
 use crate::rules::properties;
 use crate::stored::consent::Consent;
-use crate::stored::registry::Registration;
+use crate::stored::registry::{Binding, Registration};
 use crate::witness::{require_last_seen, require_same_catalog};
 
 /// What [`choose_commits`] is asked for.
@@ -68,8 +68,7 @@ pub async fn choose_commits(
 
 async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> Result<Chosen> {
     let (table, consent) = (&index.table, Consent::of(choice.commits, &index.table));
-    let is_open = index.registration.binding.commits == Consent::Unasked;
-    if is_open && !index.is_bound() {
+    if index.registration.binding.commits == Consent::Unasked && !index.is_bound() {
         index.store.add_choice(catalog.fingerprint(), consent).await?;
         if !choice.commits {
             // The table may be a clone's, which finds the index by its properties.
@@ -104,16 +103,15 @@ async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> R
 /// comes before whatever goes by the consent.
 pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
     let binding = &index.registration.binding;
-    let is_open = binding.commits == Consent::Unasked
-        || (binding.commits == Consent::Off && binding.is_stamped);
-    if !(is_open && binding.is_to(&index.table.name, catalog.fingerprint())) {
+    if !(is_open(binding) && binding.is_to(&index.table.name, catalog.fingerprint())) {
         return Ok(false);
     }
     let waiting = index.store.waiting_choice(|it| binding.has_address(it)).await?;
     let Some(consent) = waiting else { return Ok(false) };
     index.store_upgrade(catalog).await?;
     let upgraded = Index::load(catalog, &index.table.name).await?;
-    if upgraded.registration.id != index.registration.id {
+    if upgraded.registration.id != index.registration.id || !is_open(&upgraded.registration.binding)
+    {
         return Ok(true);
     }
     match carry_out(catalog, &upgraded, consent).await {
@@ -127,13 +125,27 @@ pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
     Ok(true)
 }
 
+/// Whether no choice has been carried out to its end.
+fn is_open(binding: &Binding) -> bool {
+    binding.commits == Consent::Unasked || (binding.commits == Consent::Off && binding.is_stamped)
+}
+
 async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result<()> {
     let (table, mut planned) = (&index.table, Registration::clone(&index.registration));
+    // An indexer that was paused must not overwrite a later choice with one that has waited.
+    let require_no_other = |stored: &Registration| {
+        let is_ours =
+            [index.registration.binding.commits, consent].contains(&stored.binding.commits);
+        is_ours
+            .then_some(())
+            .ok_or_else(|| LakeError::Conflict("commits were chosen anew meanwhile".into()))
+    };
     if consent != Consent::Off {
         planned.binding.name = Some(table.name.clone());
         planned.binding.commits = consent;
         prepare(catalog, table, &mut planned).await?;
         let give = |stored: &mut Registration| {
+            require_no_other(stored)?;
             stored.binding.commits = consent;
             stored.binding.is_stamped |= planned.binding.is_stamped;
             stored.revision += 1;
@@ -143,6 +155,7 @@ async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result
     }
     // The registry comes first, so that no planner puts back what the commit removes.
     let withdraw = |stored: &mut Registration| {
+        require_no_other(stored)?;
         stored.revision += u64::from(stored.binding.commits != Consent::Off);
         stored.binding.commits = Consent::Off;
         Ok(())

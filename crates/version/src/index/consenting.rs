@@ -46,7 +46,7 @@ impl Index {
         let is_open = match binding.commits {
             Consent::Unasked => true,
             Consent::Off => !has_two_endless_tags(table),
-            Consent::On(_) | Consent::Suspended => false,
+            consent => consent.objection(table).is_some() && ageing_guard(table).is_some(),
         };
         is_open && binding.is_stamped && has_a_live_guard(table)
     }

@@ -33,6 +33,7 @@ const SETTLED_AFTER: Duration = Duration::from_secs(10);
 const IDLE_STATE_EVERY: Duration = Duration::from_secs(50);
 /// No command shows in a table that gets no commits from lakepin, so its state is read this often.
 const UNCOMMITTED_STATE_EVERY: Duration = Duration::from_secs(3);
+const GUARD_CHECK_EVERY: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// After so many refusals the right to the table counts as withdrawn. One may be a mistake.
 const DENIALS: u32 = 3;
@@ -53,6 +54,7 @@ pub struct CatalogReader {
     /// When the state was last read, or its read waived.
     pub state_known_at: Instant,
     is_caught_up: bool,
+    guard_checked_at: Instant,
     /// When the last read of the table began, and why it failed.
     tried_at: Instant,
     failure: Option<Failure>,
@@ -69,6 +71,7 @@ impl CatalogReader {
     pub async fn open(links: &Links, name: &TableName) -> Result<(Self, Observation)> {
         let (catalog, began) = (&links.catalog, Instant::now());
         let follower = follower_of(catalog, name).await?;
+        follower.latest().require_a_lasting_guard().await.map_err(failure_of)?;
         let Index { table, store, .. } = follower.latest();
         let mut reader = Self {
             table,
@@ -81,6 +84,7 @@ impl CatalogReader {
             state_read_at: began,
             state_known_at: began,
             is_caught_up: false,
+            guard_checked_at: began,
             tried_at: began,
             failure: None,
             denials: 0,
@@ -132,7 +136,7 @@ impl CatalogReader {
         let began = Instant::now();
         (self.tried_at, self.failure) = (began, None);
         metrics::counter!("lakepin_catalog_reads_total").increment(1);
-        let read = self.follower.refresh_table().await;
+        let read = self.refresh_table().await;
         let is_denied = matches!(read, Err(lakepin_version::Error::Lake(LakeError::Denied(_))));
         self.denials = if is_denied { self.denials + 1 } else { 0 };
         let read = read.map_err(|error| match self.denials < DENIALS {
@@ -153,6 +157,15 @@ impl CatalogReader {
         let in_use = [served, heard.and_then(|it| it.head.snapshot_id)];
         self.rollbacks.lock().note(&self.follower.latest(), false, in_use.into_iter().flatten());
         Ok(self.observation())
+    }
+
+    async fn refresh_table(&mut self) -> lakepin_version::Result<bool> {
+        let has_changed = self.follower.refresh_table().await?;
+        if self.guard_checked_at.elapsed() > GUARD_CHECK_EVERY {
+            self.follower.latest().require_a_lasting_guard().await?;
+            self.guard_checked_at = Instant::now();
+        }
+        Ok(has_changed)
     }
 
     /// Notes a read of the state that `began` then. One that finds a change also reads the table.
@@ -279,10 +292,11 @@ async fn follower_of(catalog: &Catalog, name: &TableName) -> Result<Follower> {
 /// The table's metadata and the index's state count as the catalog, although a store holds them.
 pub fn failure_of(error: lakepin_version::Error) -> Failure {
     use lakepin_lake::Error::{NoSuchTable, Restricted};
-    use lakepin_version::Error::{Lake, NotIndexed};
+    use lakepin_version::Error::{Lake, NotIndexed, Undecided};
     Failure::from(match error {
         NotIndexed(_) | Lake(NoSuchTable(_)) => ErrorCode::NotFound.because(error),
         Lake(Restricted(_)) => ErrorCode::Forbidden.because(error),
+        Undecided(_) => ErrorCode::IndexBehind.because(error),
         _ => ErrorCode::CatalogUnavailable.because(error),
     })
 }
