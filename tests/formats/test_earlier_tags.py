@@ -37,6 +37,7 @@ def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp
     with Lake(tmp_path) as lake:
         table = restore(lake, ARCHIVES / "format-1.tar.gz")
         service = upgraded(lake, table)
+        lake.lakepin("index", "bind", TABLE)
         lake.lakepin("keep", TABLE, "later", f"--snapshot={table.refs()['paper'].snapshot_id}")
         commit(service, table, MANY_COMMITS)
         await_record(lake, table)
@@ -94,6 +95,7 @@ def check_refused_until_kept_again(lake, table):
     refused = refusal(service, table, snapshot={"ref": "paper"}, count=True)
     assert refused.code == "not_found" and "lakepin keep" in refused.message
     assert "no: run `lakepin keep`" in lake.lakepin("keep", TABLE, "--list").stdout
+    lake.lakepin("index", "bind", TABLE)
     lake.lakepin("keep", TABLE, "paper", f"--snapshot={table.refs()['paper'].snapshot_id}")
     assert towels(service, ref="paper") == 2
 

@@ -23,7 +23,7 @@ from changes.checks import (
 )
 from formats.histories import COPY, commit, resume, towels
 from harness import Lake, Service, eventually
-from harness.archives import TABLE, restore
+from harness.archives import TABLE, choose_commits, restore
 
 ALTER = ["index", "alter", TABLE, "--add-filter=id"]
 
@@ -115,6 +115,7 @@ def test_a_rebuild_of_format_1_that_was_left_halfway_changes_no_definition(lake)
     snapshots = [str(snapshot.snapshot_id) for snapshot in table.snapshots()]
     start_indexer(service)
     assert [towels(service, exact=it) for it in snapshots] == [1, 1, 2]
+    lake.lakepin("index", "bind", TABLE)
     lose_the_folder(service)
     assert [towels(service, exact=it) for it in snapshots] == [1, 1, 2]
 
@@ -161,7 +162,8 @@ def test_a_drop_that_was_under_way_holds_and_can_be_finished(lake):
     resume(lake, "dropping")
     (objects,) = lake.objects.rglob("frames-*/*/objects")
     assert has_no_index(lake, TABLE) and index_files(objects.parent)
-    lake.lakepin("index", "drop", TABLE, "--purge", "--remove-guard")
+    assert "commits robots.frames off" in lake.lakepin("index", "drop", TABLE, "--purge").stdout
+    lake.lakepin("index", "commits", TABLE, "off", "--remove-guard")
     table = lake.catalog.load_table(TABLE)
     assert not index_files(objects.parent) and table.refs().keys() == {"main", "paper"}
     assert not [key for key in table.properties if key.startswith("lakepin.")]
@@ -279,6 +281,7 @@ def test_a_file_that_was_lost_before_the_upgrade_costs_no_definition(lake, lost)
     resume(lake, "kept")
     for path in list(index_folder(lake, TABLE).parents[1].glob(lost)):
         path.unlink()
+    choose_commits(lake, TABLE)
     service = Service(lake, nodes=1)
     commit(service, lake.catalog.load_table(TABLE))
     assert head_and_paper(service) == [2, 1] and towels(service, ref="head") == 1
@@ -308,7 +311,11 @@ def test_a_lost_registry_undoes_no_alter_where_the_table_keeps_its_old_record(la
     table = lake.catalog.load_table(TABLE)
     tidy = {"write.metadata.delete-after-commit.enabled": "true"}
     table.transaction().set_properties(tidy).commit_transaction()
+    assert "on` or `off" in lake.lakepin(*ALTER, check=False).stderr
+    lake.lakepin("index", "commits", TABLE, "on")
+    record = table.refresh().metadata_location
     lake.lakepin(*ALTER)
+    point_at(table, record)
     (registry,) = lake.objects.rglob(f"{table.metadata.table_uuid}.json")
     registry.unlink()
     assert index_status(lake, TABLE)["pending"]["filter"] == ["id"]

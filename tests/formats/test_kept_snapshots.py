@@ -64,6 +64,7 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
         table = restore_at_own_address(lake, archive)
         head = table.current_snapshot().snapshot_id
         table.manage_snapshots().create_tag(head, "weekly", max_ref_age_ms=10**15).commit()
+        lake.lakepin("index", "bind", TABLE)
         service = Service(lake, nodes=1)
 
         def ages():
@@ -94,12 +95,14 @@ def test_kept_tags_of_an_idle_rest_table_get_their_age_with_the_consent(tmp_path
                 properties | {"turn": str(turn)}
             ).commit_transaction()
         with behind_rest(lake):
+            # The consent holds only once this address is bound.
             idle = table.metadata_location
+            lake.lakepin("index", "commits", TABLE, "on")
             Service(lake, nodes=1, AWS_ACCESS_KEY_ID="indexer").catch_up(table)
             await_a_look(lake)
             assert table.refresh().metadata_location == idle
             assert table.io.new_input(written).exists()
-            lake.lakepin("index", "commits", TABLE, "on")
+            lake.lakepin("index", "bind", TABLE)
             assert table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1
 
 
@@ -115,15 +118,14 @@ def test_a_tag_that_is_older_than_the_index_can_be_kept_again(tmp_path):
         assert table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1
 
 
-def test_a_tag_can_be_kept_again_on_a_table_without_an_index(tmp_path):
+def test_no_tag_is_changed_on_a_table_without_an_index(tmp_path):
     with Lake(tmp_path) as lake:
         table = lake.create_table(TABLE, frames(0, 5))
         first = table.current_snapshot().snapshot_id
         table.manage_snapshots().create_tag(first, "early").commit()
         assert lake.lakepin("keep", TABLE, "other", f"--snapshot={first}", check=False).returncode
-        kept = lake.lakepin("keep", TABLE, "early", f"--snapshot={first}")
-        assert "cannot be searched: the table has no index" in kept.stdout
-        assert table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1
+        assert lake.lakepin("keep", TABLE, "early", f"--snapshot={first}", check=False).returncode
+        assert table.refresh().refs()["early"].max_ref_age_ms is None
 
 
 def write_archive(path):

@@ -8,7 +8,7 @@ from changes.catalogs import catalog_at, copy_catalog, stop
 from changes.checks import check, check_needs_binding, index_status
 from formats.histories import address_of
 from harness import Lake, Service, frames
-from harness.archives import TABLE, restore
+from harness.archives import TABLE, choose_commits, restore
 from harness.rest import STATUS_OF, RestCatalog
 from pyiceberg.exceptions import ServerError
 
@@ -62,8 +62,8 @@ def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
     (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
     files = files_in(folder)
     check_needs_binding(lake, table)
-    for command in (["keep", TABLE, "paper", head_of(table)], BIND):
-        assert IN_USE in lake.lakepin(*command, check=False).stderr
+    assert "index bind" in lake.lakepin("keep", TABLE, "paper", head_of(table), check=False).stderr
+    assert IN_USE in lake.lakepin(*BIND, check=False).stderr
     assert files_in(folder) == files and "paper" not in table.refresh().refs()
     # A new planner that has yet to write the state is no obstacle.
     (folder / "work" / "7").mkdir()
@@ -82,6 +82,7 @@ def test_no_clone_on_the_server_that_format_3_names_may_decide(lake):
     stored = json.loads((folder / "state.json").read_text())
     stored["state"]["owner"]["catalog"] = address.partition("-")[0]
     (folder / "state.json").write_text(json.dumps(stored))
+    choose_commits(lake, TABLE)
     # Even the catalog that upgrades the index may be such a clone.
     Service(lake, nodes=1).catch_up(table)
     check_needs_binding(lake, table)
@@ -98,9 +99,11 @@ def test_a_keep_that_an_old_planner_prevents_sets_no_tag(lake):
     (folder / "work").mkdir(exist_ok=True)
     (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
     metadata = table.metadata_location
-    assert IN_USE in lake.lakepin("keep", TABLE, "paper", head_of(table), check=False).stderr
+    assert "index bind" in lake.lakepin("keep", TABLE, "paper", head_of(table), check=False).stderr
+    assert IN_USE in lake.lakepin(*BIND, check=False).stderr
     assert table.refresh().metadata_location == metadata
     (folder / "work" / "planner").unlink()
+    lake.lakepin(*BIND)
     lake.lakepin("keep", TABLE, "paper", head_of(table))
     assert "paper" in table.refresh().refs()
 
@@ -119,6 +122,7 @@ def test_an_upgrade_that_was_rehearsed_on_a_clone_leaves_the_index_as_it_was(lak
     restored(lake, number)
     before, clone = index_status(lake, TABLE)["index"], copy_catalog(lake, "catalog", "clone")
     check_needs_binding(lake, TABLE, f"--catalog={clone}")
+    choose_commits(lake, TABLE, f"--catalog={clone}")
     with Service(lake, nodes=1, LAKEPIN_CATALOG=clone) as rehearsal:
         (cloned := catalog_at(lake, clone).load_table(TABLE)).append(frames(5000, 10))
         rehearsal.catch_up(cloned)

@@ -282,7 +282,9 @@ impl Registration {
         let is_named =
             binding.has_name(&table.name) || (is_spelling && !table.deletes_metadata_files());
         let is_bound = is_named && binding.has_address(address);
-        (binding.commits.objection(table))
+        // A choice may be waiting for this address to be bound.
+        let is_pending = binding.commits == Consent::Unasked && !is_bound;
+        (binding.commits.objection(table).filter(|_| !is_pending))
             .or((!is_bound).then_some(Withheld::Unbound))
             .or(table.risk_of_commits.map(Withheld::Risk))
     }
