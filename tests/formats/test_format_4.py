@@ -293,15 +293,15 @@ def test_a_table_that_deletes_its_metadata_files_gets_no_commit_without_consent(
     tidy = {"write.metadata.delete-after-commit.enabled": "true"}
     table.transaction().set_properties(tidy).commit_transaction()
     before = table.properties, table.refs().keys()
-    start_indexer(service)
-    commit(service, table)
-    await_a_look(lake)
+    service.start_indexer(0)
+    # The consent was given before the table had that property, and the guard can age.
+    eventually(lambda: "index commits" in (service.folder / "indexer-0.log").read_text())
     assert "index commits" in lake.lakepin("keep", TABLE, "other", check=False).stderr
     assert "index commits" in lake.lakepin("doctor", TABLE, check=False).stdout
-    service.restart_node(0)
-    assert head_and_paper(service) == [2, 1]
     assert (table.refresh().properties, table.refs().keys()) == before
     lake.lakepin("index", "commits", TABLE, "on")
+    commit(service, table)
+    assert head_and_paper(service) == [2, 1]
     lake.lakepin("keep", TABLE, "other")
     await_record(lake, table)
 

@@ -71,6 +71,7 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
             return {name: ref.max_ref_age_ms for name, ref in table.refresh().refs().items()}
 
         eventually(lambda: ages()["early"] == ages()["last"] == 2**63 - 1, timeout=60)
+        service.catch_up(table)
         table.manage_snapshots().create_tag(head, "an-engines").commit()
         lake.lakepin("keep", TABLE, "new")
         guards = ages().keys()

@@ -121,10 +121,13 @@ def test_after_off_no_expiry_of_trino_434_deletes_a_live_file(trino_lake, name, 
     insert(0, 25, 50)
     lake.lakepin("index", "create", name, "--filter=frame_id")
     ((tag, ref),) = [it for it in table.refresh().refs().items() if it[0] != "main"]
+    # The guard holds its snapshot through one expiry, and so leaves a gap.
+    insert(75, 100, 125)
+    assert expire_and_count() == 150
     if guard == "ageing":
         table.manage_snapshots().create_tag(ref.snapshot_id, tag, 1).commit()
     lake.lakepin("index", "commits", name, "off")
-    for round in range(1, 4):
+    for round in range(2, 4):
         insert(*range(75 * round, 75 * round + 75, 25))
         assert expire_and_count() == 75 * round + 75
     assert pins(table) == {ref.snapshot_id}
