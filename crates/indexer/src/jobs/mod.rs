@@ -60,8 +60,6 @@ const QUICK_MATCHED_ROWS: u64 = 2_000_000;
 const KEY_BYTES_PER_ROW: u64 = 48;
 /// A record of the ledger takes about the time and the memory of this many matched rows.
 const ROWS_A_RECORD: u64 = 8;
-/// Deleting an object takes about the time of building this many rows.
-const ROWS_A_DELETION: u64 = 32;
 /// What a build holds of each of its files.
 const BYTES_A_FILE: u64 = 2 << 10;
 /// About what a file takes in a list of format 4.
@@ -130,8 +128,6 @@ pub enum Job {
     RecordShared(Vec<ObjectRef>),
     /// Gives segments of format 4 lists of their own. Yields their new entries.
     Unshare(Unshare),
-    /// Deletes objects that the state has condemned. Yields nothing.
-    CleanUp(Vec<ObjectId>),
 }
 
 impl Job {
@@ -168,7 +164,6 @@ impl Job {
             Self::KillBuried(_) => "kill the buried",
             Self::RecordShared(_) => "record shared lists",
             Self::Unshare(_) => "unshare",
-            Self::CleanUp(_) => "clean up",
         }
     }
 
@@ -187,7 +182,6 @@ impl Job {
                 | Self::MergeKeyFiles(_)
                 | Self::Bury(_)
                 | Self::RecordShared(_)
-                | Self::CleanUp(_)
         )
     }
 }
@@ -261,7 +255,6 @@ impl Task {
             }
             Job::MergeKeyFiles(merge) => merge.files,
             Job::Pack(entry) => SegmentLayout::cost(entry),
-            Job::CleanUp(objects) => objects.len() as u64 * ROWS_A_DELETION,
             // Mostly waiting for the store, whatever the size of the data files.
             Job::Deletes(_) | Job::Sample(_) => 0,
         };
@@ -336,7 +329,6 @@ impl Task {
                     Job::KillBuried(kill) => to_bytes(&kill.run(&context).await?),
                     Job::RecordShared(lists) => to_bytes(&upgrade::record(&context, lists).await?),
                     Job::Unshare(unshare) => to_bytes(&unshare.run(&context).await?),
-                    Job::CleanUp(objects) => to_bytes(&site.store.delete(&objects).await?),
                     Job::Sample(pieces) => {
                         to_bytes(&sample::fingerprints(&context, &pieces).await?)
                     }

@@ -3,26 +3,20 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectId;
 use lakepin_version::{Collector, Publisher};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{CHORE_PAUSE, complain};
+use super::{Backoff, CHORE_PAUSE, complain};
 use crate::Result;
-use crate::demand::Urgency;
-use crate::jobs::{Job, Task};
-use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
-use crate::work::{Cohort, Exchange};
+use crate::work::Exchange;
 
-/// One task deletes so many objects, which is what S3 takes in one request.
-const TASK_OBJECTS: usize = 1000;
-/// More of those at once would make a store throttle the other work in its folder.
-const PARALLEL_TASKS: usize = 16;
+/// A clean-up of more objects shows its progress, in such steps.
+const SHOWN_OBJECTS: usize = 1000;
 
-/// How many objects the tasks of a clean-up have deleted, and how many they are to.
+/// How many objects a large clean-up has deleted, and how many it is to.
 pub type Deletions = Mutex<[u64; 2]>;
 
 /// Cleans up, and spares the work that the `exchange` has under way.
@@ -35,10 +29,16 @@ pub struct Cleaner<'a> {
 impl Cleaner<'_> {
     /// Runs each round when it is due.
     pub async fn run(&self, publisher: Publisher) -> Infallible {
-        let mut collector = Collector::new(publisher);
+        let (mut collector, mut backoff) = (Collector::new(publisher), Backoff::default());
         loop {
             sleep(CHORE_PAUSE).await;
-            complain("clean up", self.collect(&mut collector).await);
+            match self.collect(&mut collector).await {
+                Ok(()) => backoff = Backoff::default(),
+                failure => {
+                    complain("clean up", failure);
+                    backoff.wait().await;
+                }
+            }
         }
     }
 
@@ -57,29 +57,18 @@ impl Cleaner<'_> {
     }
 
     async fn delete(&self, objects: Vec<ObjectId>) -> Result<()> {
-        if objects.len() <= TASK_OBJECTS {
+        if objects.len() <= SHOWN_OBJECTS {
             return Ok(self.site.store.delete(&objects).await?);
         }
         tracing::info!(objects = objects.len(), "deleting many objects");
         *self.deletions.lock() = [0, objects.len() as u64];
         let _shown = scopeguard::guard((), |()| *self.deletions.lock() = [0; 2]);
-        let shape =
-            AppliedDefinition::without_columns(self.site.table().metadata.current_schema().clone());
-        let mut deletions = Vec::new();
-        for some in objects.chunks(TASK_OBJECTS) {
-            let task = Task {
-                shape: shape.clone(),
-                job: Job::CleanUp(some.to_vec()),
-                widths: Default::default(),
-            };
-            deletions.push(async move {
-                let batch = self.exchange.batch(Urgency::Prompt, 0);
-                batch.run::<()>(task, &Cohort::of(1), |_| false).await?;
-                batch.close().await;
-                self.deletions.lock()[0] += some.len() as u64;
-                Ok(())
-            });
+        let mut outcome = Ok(());
+        for some in objects.chunks(SHOWN_OBJECTS) {
+            let of_these = self.site.store.delete(some).await;
+            self.deletions.lock()[0] += if of_these.is_ok() { some.len() as u64 } else { 0 };
+            outcome = outcome.and(of_these);
         }
-        stream::iter(deletions).buffer_unordered(PARALLEL_TASKS).try_collect().await
+        Ok(outcome?)
     }
 }

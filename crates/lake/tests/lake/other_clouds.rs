@@ -149,3 +149,17 @@ async fn no_error_shows_a_signature() {
         );
     }
 }
+
+/// H170.
+#[tokio::test]
+async fn google_gets_one_write_a_second_to_a_file() {
+    let answer = async || [("etag", "1"), ("x-goog-generation", "1")];
+    let settings = "gcs.service.host=http://HOST gcs.oauth2.token=t";
+    let storage = storage(Router::new().fallback(answer), settings).await;
+    let (began, mut revision) = (std::time::Instant::now(), None);
+    for _ in 0..3 {
+        let written = storage.replace("gs://lake/paced", "state".into(), revision.as_ref()).await;
+        revision = written.unwrap();
+    }
+    assert!(revision.is_some() && began.elapsed().as_secs() >= 2);
+}

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::{ConnectInfo, State};
@@ -140,4 +141,53 @@ async fn the_headers_of_replies_tell_what_a_bucket_does_to_its_files() {
     assert_eq!(storage.removes_stray_parts("s3://lake/kms").await, Ok(false));
     assert_eq!(storage.removes_stray_parts("s3://lake/ruled").await, Ok(true));
     assert_eq!(requests.lock().last().unwrap(), "DELETE /lake/ruled?uploadId=7");
+}
+
+/// H170.
+#[tokio::test]
+async fn many_deletions_keep_below_the_stores_rate_and_outlast_keys_that_fail() {
+    let batches = Arc::new(Mutex::new(Vec::<Vec<String>>::new()));
+    let seen = batches.clone();
+    let answer = async move |body: String| {
+        let keys = body.split("<Key>").skip(1).map(|rest| rest.split('<').next().unwrap());
+        let (keys, mut seen): (Vec<_>, _) = (keys.map(str::to_owned).collect(), seen.lock());
+        let is_new = |key: &String| !seen.iter().any(|batch| batch.contains(key));
+        let failed =
+            keys.iter().filter(|key| *key == "f/7" || (key.ends_with("99") && is_new(key)));
+        let error = |key| {
+            format!("<Error><Key>{key}</Key><Code>SlowDown</Code><Message>no</Message></Error>")
+        };
+        let errors: String = failed.map(error).collect();
+        seen.push(keys);
+        format!("<DeleteResult><Deleted><Key>f/0</Key></Deleted>{errors}</DeleteResult>")
+    };
+    let url = serve(Router::new().fallback(answer)).await;
+    let (storage, began) =
+        (Storage::default().with_properties(&s3_settings(&url, "key")), Instant::now());
+    let deleted = storage.delete_in("s3://lake/f", (0..2000).map(|name| name.to_string())).await;
+    assert!(deleted.unwrap_err().to_string().contains("f/7"));
+    assert!(began.elapsed() > Duration::from_secs_f64(2000.0 / 3500.0));
+    let batches = batches.lock();
+    assert!(batches.iter().all(|batch| batch.len() <= 250));
+    let tries = |name| batches.iter().flatten().filter(|key| **key == format!("f/{name}")).count();
+    assert_eq!([0, 7, 99, 1998, 1999].map(tries), [1, 4, 2, 1, 2]);
+}
+
+/// H170.
+#[tokio::test]
+async fn a_healthy_bucket_does_not_weaken_the_back_off_from_one_that_throttles() {
+    let (storage, requests) = server(|uri, _| {
+        uri.path().starts_with("/busy/").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+    })
+    .await;
+    for _ in 0..3 {
+        storage.get("s3://busy/a").await.unwrap_err();
+    }
+    for _ in 0..20 {
+        storage.get_range("s3://lake/a", 0..5).await.unwrap();
+    }
+    requests.lock().clear();
+    storage.get("s3://busy/a").await.unwrap_err();
+    // A read that is slow is sent twice.
+    assert!(requests.lock().len() <= 2, "{:?}", requests.lock());
 }

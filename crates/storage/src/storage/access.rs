@@ -137,7 +137,7 @@ impl StoreAccess {
             prefers_own_credentials,
             region: known.and_then(|known| known.region.clone()),
             on_move: self.on_move(bucket.clone()),
-            transport: self.transport()?,
+            transport: self.transport()?.for_bucket(bucket),
             aws: &self.aws,
         };
         let client = target

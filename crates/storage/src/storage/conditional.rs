@@ -1,15 +1,22 @@
 //! A small file that several processes replace, each only if it is still as they last read it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::{GetOptions, ObjectStoreExt, PutMode, UpdateVersion};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use super::location::Service;
 use super::{Storage, blocking, local};
 use crate::{Error, Result};
+
+/// Google's store takes one write a second to an object.
+const GOOGLES_WRITE_GAP: Duration = Duration::from_secs(1);
 
 /// Tells one content of a file from all others. Contents must never repeat.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -82,6 +89,7 @@ impl Storage {
             };
         }
         let (store, path) = self.resolve(location)?;
+        await_turn(location).await;
         let write = |mode: PutMode| store.put_opts(&path, bytes.clone().into(), mode.into());
         let expected = expected.map(|expected| &expected.0);
         let mut written = write(expected.cloned().map_or(PutMode::Create, PutMode::Update)).await;
@@ -108,6 +116,21 @@ impl Storage {
             Err(error) => Err(Error::of_store(location, error)),
         }
     }
+}
+
+/// Waits until the store takes another of this process's writes to `location`.
+async fn await_turn(location: &str) {
+    static NEXT_TURNS: Mutex<BTreeMap<String, Instant>> = Mutex::new(BTreeMap::new());
+    if Service::of(location) != Some(Service::Gcs) {
+        return;
+    }
+    let turn = {
+        let (mut turns, now) = (NEXT_TURNS.lock(), Instant::now());
+        turns.retain(|_, next| *next > now);
+        let next = turns.entry(location.to_owned()).or_insert(now);
+        std::mem::replace(next, *next + GOOGLES_WRITE_GAP)
+    };
+    sleep_until(turn).await;
 }
 
 /// The folder is locked only for the comparison and the rename, so that a process is most unlikely

@@ -4,6 +4,7 @@ mod access;
 mod by_table;
 mod clouds;
 mod conditional;
+mod deleting;
 mod direct;
 mod file_io;
 mod grant;
@@ -22,7 +23,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt, stream};
 use lakepin_pages::{FileSource, FindStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -336,25 +337,6 @@ impl Storage {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(Error::of_store(location, error)),
         }
-    }
-
-    /// Removes those of the files with these `names` below `folder` that exist.
-    pub async fn delete_in(
-        &self,
-        folder: &str,
-        names: impl IntoIterator<Item = String>,
-    ) -> Result<()> {
-        let (store, folder_path) = self.resolve(folder)?;
-        let path_of = |name| Ok(Path::parse(format!("{folder_path}/{name}"))?);
-        let paths: Vec<_> = names.into_iter().map(path_of).collect();
-        let mut outcomes = store.delete_stream(stream::iter(paths).boxed());
-        while let Some(outcome) = outcomes.next().await {
-            match outcome {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(Error::of_store(folder, error)),
-            }
-        }
-        Ok(())
     }
 
     /// Removes `folder` with all that it holds.

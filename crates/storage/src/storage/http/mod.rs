@@ -23,6 +23,7 @@ use tokio_rustls::rustls::ClientConfig;
 
 pub(super) use self::pace::ReplyPace;
 use super::direct::{Connections, PacedConnections};
+use super::location::Bucket;
 use crate::retry_after::retry_after;
 
 pub(super) const USER_AGENT: &str = concat!("lakepin/", env!("CARGO_PKG_VERSION"));
@@ -51,7 +52,9 @@ pub(super) struct Transport {
     writes: reqwest::Client,
     /// By server.
     direct: Arc<Mutex<HashMap<Uri, Arc<Connections>>>>,
+    /// That of the bucket for which this value is, and those of all.
     pace: Arc<ReplyPace>,
+    paces: Arc<Mutex<HashMap<Bucket, Arc<ReplyPace>>>>,
     tls: ClientConfig,
 }
 
@@ -72,8 +75,14 @@ impl Transport {
             writes: client().timeout(TOTAL_WRITE_LIMIT).build().map_err(io::Error::other)?,
             direct: Arc::default(),
             pace: Arc::default(),
+            paces: Arc::default(),
             tls,
         })
+    }
+
+    /// The same connections at the pace of one `bucket`, so that no other's replies hurry or slow it.
+    pub fn for_bucket(&self, bucket: &Bucket) -> Self {
+        Self { pace: self.paces.lock().entry(bucket.clone()).or_default().clone(), ..self.clone() }
     }
 
     /// The connections for ranges from the server of `bucket`, unless it is behind a proxy.

@@ -40,7 +40,7 @@ pub fn store_throttles() -> u64 {
     THROTTLES.load(Ordering::Relaxed)
 }
 
-/// What a process has learned of its stores' replies.
+/// What a process has learned of one bucket's replies.
 pub struct ReplyPace(Mutex<Recent>);
 
 struct Recent {
