@@ -57,8 +57,10 @@ class Stalling(RestCatalog):
         super().__init__(catalog)
         self.is_well, self.held = threading.Event(), []
         self.is_well.set()
+        self.loads = 0
 
     def answer(self, method, target, headers, body):
+        self.loads += method == "GET" and target.endswith("/frames")
         if not self.is_well.is_set():
             self.held.append(target)
             self.lock.release()
@@ -89,3 +91,46 @@ def test_few_nodes_turn_to_a_catalog_that_stalls(tmp_path):
         service.catch_up(table)
         print(f"{NODES} nodes: {held} requests, back after {time.monotonic() - ended_at:.1f} s")
         assert held <= 5 * STALL_SECONDS
+
+
+def test_all_nodes_check_each_version_at_a_bounded_rate(tmp_path):
+    """W219."""
+    with Lake(tmp_path) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
+        lake.environment["LAKEPIN_CATALOG"] = uri
+        table = indexed_table(lake)
+        service = Service(lake, nodes=NODES, **SMALL)
+        eventually(lambda: are_ready(service))
+        service.catch_up(table)
+        began, rest.loads, delays = time.monotonic(), 0, []
+        for commit in range(1, 11):
+            table.refresh().append(frames(100 * commit, 10))
+            committed_at = time.monotonic()
+            service.catch_up(table)
+            delays.append(time.monotonic() - committed_at)
+        rate = rest.loads / (time.monotonic() - began)
+        print(
+            f"{NODES} nodes: {rate:.0f} loads a second, all searchable within {max(delays):.1f} s"
+        )
+        # Beside the checks, the watchers poll, the planner does, and every node renews its trust.
+        assert rate <= 50 + 15 + 15 + NODES / 20
+
+
+def test_nodes_whose_catalog_hangs_hold_up_no_other(tmp_path):
+    """W219."""
+    with Lake(tmp_path) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
+        table, hung = indexed_table(lake), range(2, NODES)
+        service = Service(lake, nodes=NODES, **SMALL)
+        for node in hung:
+            service.restart_node(node, LAKEPIN_CATALOG=uri)
+        eventually(lambda: are_ready(service))
+        table.refresh().append(frames(100, 10))
+        service.catch_up(table)
+        rest.is_well.clear()
+        try:
+            for commit in range(2, 8):
+                table.refresh().append(frames(100 * commit, 10))
+                head = {"snapshot": {"at_least": str(table.current_snapshot().snapshot_id)}}
+                service.search(table, 0, **head)
+                service.search(table, 1, **head, deadline_ms=5000)
+        finally:
+            rest.is_well.set()

@@ -98,11 +98,13 @@ def test_a_node_that_the_store_refuses_is_not_ready_and_holds_up_nobody(service)
     service.lake.store("faults", json=[{"fault": "forbidden", "client": "stale"}])
     table = service.lake.catalog.load_table(TABLE)
     table.append(frames(8000, 2000))
-    service.catch_up(table)
+    head = {"at_least": str(table.current_snapshot().snapshot_id)}
     eventually(lambda: not is_ready(service, 4))
     for node in range(5):
-        answer = service.search(TABLE, node=node, select=["frame_id"], limit=10_000)
-        assert len({hit["row"]["frame_id"] for hit in answer["hits"]}) == 10_000
+        # Without the table's metadata, node 4 cannot check the commit and keeps its version (W219).
+        snapshot, rows = (None, 8000) if node == 4 else (head, 10_000)
+        answer = service.search(TABLE, node, select=["frame_id"], limit=10_000, snapshot=snapshot)
+        assert len({hit["row"]["frame_id"] for hit in answer["hits"]}) == rows
         assert stages(service, node)["rank"]["nodes"] <= 4
         assert is_ready(service, node) == (node != 4)
 

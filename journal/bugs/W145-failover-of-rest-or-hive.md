@@ -23,7 +23,7 @@ A query with `ref` or `as_of` takes one more load, one after the other, which a 
 **Cost in availability.** One node that has the catalog no longer keeps the others fresh. A node that alone has lost it refuses `ref` and `as_of` at once, is not ready after 40 s without a read, and refuses the newest snapshot after 55 s.
 It still serves `exact`, `max_staleness_ms` and its share of other nodes' queries. In an outage of the whole catalog, a node that is no watcher refuses up to 20 s sooner.
 
-**What stays.** A node whose own address leads to the old server answers by that. If writers and an indexer go on committing there, other nodes can serve those commits on top of their own last read, as they would before a restore.
+**What stays.** A node whose own address leads to the old server answers by that. Since [W219](W219-a-lost-commit-that-no-node-knew-of.md), no other node serves the commits that are made there.
 
 **Tests.** `test_a_node_follows_the_address_of_a_rest_catalog_to_another_server`, and the last two in `tests/changes/test_failover.py`.
 Two tests demanded that a node without its catalog answer, which is the bug. `test_no_isolated_node_answers_from_the_past` and `test_named_snapshots_are_found_while_the_catalog_hangs_for_one_watcher` now demand its refusal, and the answers that remain.

@@ -12,4 +12,6 @@
 
 **What stays.** A watcher whose address leads first to the new server and then to the old one sees the lost commit as a new one. That is [W218](W218-a-watcher-turns-to-the-old-catalog.md).
 
-**Tests.** `test_watchers_that_restart_on_the_old_catalog_bring_back_no_lost_commit` in `tests/changes/test_undone_commits.py`, which failed without the fix, and `a_peers_later_commits_count_only_as_of_a_read_that_lacked_them`.
+**Tests.** `test_watchers_that_restart_on_the_old_catalog_bring_back_no_lost_commit` in `tests/changes/test_undone_commits.py`, which failed without the fix.
+
+**Since then** [W219](W219-a-lost-commit-that-no-node-knew-of.md)'s rules have replaced that code.

@@ -8,7 +8,7 @@
 
 **Fix.** A read that lacks a sequence number which the node knows of shows no commit to be yet to come (`KnowledgeSource::note_loss`).
 
-**What stays.** [W219](W219-a-lost-commit-that-no-node-knew-of.md).
+**Since then** [W219](W219-a-lost-commit-that-no-node-knew-of.md)'s rules have replaced that code, and its cost.
 
 **Cost.** After a restore, each node reads the table itself at each commit, until the table has passed its earlier sequence number.
 

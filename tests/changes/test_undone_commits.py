@@ -4,12 +4,13 @@ import itertools
 import json
 import time
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 
 import pytest
 from changes import writer
 from changes.catalogs import catalog_at, copy_catalog, point_at, stop
 from changes.checks import index_folder, outcome, path_of, refusal
-from harness import Refused, eventually, frames, known_bug
+from harness import Refused, eventually, frames
 
 HOUR = {"max_staleness_ms": 3_600_000, "limit": 0, "deadline_ms": 2000}
 
@@ -273,17 +274,20 @@ class TwoServers:
             (folder / "link").symlink_to(f"../{catalog}.db")
             (folder / "link").replace(folder / "catalog.db")
 
-    def restart_on_the_replica(self, monkeypatch):
-        self.lead(range(5), "replica")
+    def restart(self, node, monkeypatch):
+        monkeypatch.chdir(self.lake.folder / f"of-{node}")
+        self.service.restart_node(node, LAKEPIN_CATALOG="sqlite:////proc/self/cwd/catalog.db")
+
+    def restart_on_the_replica(self, monkeypatch, replica="replica"):
+        self.lead(range(5), replica)
         for node in range(5):
-            monkeypatch.chdir(self.lake.folder / f"of-{node}")
-            self.service.restart_node(node, LAKEPIN_CATALOG="sqlite:////proc/self/cwd/catalog.db")
+            self.restart(node, monkeypatch)
         for table, node in itertools.product(self.tables, range(5)):
             eventually(lambda it=table, node=node: self.service.status(it, node)["nodes"] == 5)
 
-    def count(self, table, node):
+    def count(self, table, node, **request):
         with suppress(Refused):
-            return self.service.search(table, node, count=True, deadline_ms=300)["count"]
+            return self.service.search(table, node, count=True, deadline_ms=300, **request)["count"]
 
     def check_that_only_node_0_lacks(self, rows):
         for table, node in itertools.product(self.tables, range(1, 5)):
@@ -306,20 +310,56 @@ def test_watchers_that_turn_to_the_old_catalog_bring_back_no_lost_commit(own_ser
 def test_no_lost_commit_comes_back_that_is_indexed_only_after_the_watchers_turn(
     own_service, monkeypatch
 ):
+    """W219."""
     servers = TwoServers(own_service)
     servers.restart_on_the_replica(monkeypatch)
     # One of node 0's own reads may save it in one round.
-    with known_bug("W219", r"^AssertionError: assert \d0 not in"):
-        for rows in (20, 30, 40):
-            stop(servers.service.indexers[0])
-            for table in servers.tables:
-                writer.append(table.refresh(), frames(rows - 10, 10))
-            servers.lead(range(1, 5), "catalog")
-            servers.service.start_indexer(0)
-            servers.check_that_only_node_0_lacks(rows)
-            copy_catalog(servers.lake, "catalog", f"replica-{rows}")
-            servers.lead(range(5), f"replica-{rows}")
-            for table in servers.tables:
-                eventually(
-                    lambda it=table, rows=rows: servers.service.status(it, 0)["rows"] == rows
-                )
+    for rows in (20, 30, 40):
+        stop(servers.service.indexers[0])
+        for table in servers.tables:
+            writer.append(table.refresh(), frames(rows - 10, 10))
+        servers.lead(range(1, 5), "catalog")
+        servers.service.start_indexer(0)
+        servers.check_that_only_node_0_lacks(rows)
+        copy_catalog(servers.lake, "catalog", f"replica-{rows}")
+        servers.lead(range(5), f"replica-{rows}")
+        for table in servers.tables:
+            eventually(lambda it=table, rows=rows: servers.service.status(it, 0)["rows"] == rows)
+
+
+def test_no_lost_rollback_takes_a_node_back_along_main(own_service, monkeypatch):
+    """W219. The node's own catalog shows that snapshot on `main` too."""
+    servers = TwoServers(own_service)
+    for table in servers.tables:
+        writer.append(table.refresh(), frames(10, 10))
+    for table in servers.tables:
+        servers.service.catch_up(table)
+    copy_catalog(servers.lake, "catalog", "later")
+    servers.restart_on_the_replica(monkeypatch, "later")
+    stop(servers.service.indexers[0])
+    for table in servers.tables:
+        roll_back(table, table.current_snapshot().parent_snapshot_id)
+    servers.lead(range(1, 5), "catalog")
+    servers.service.start_indexer(0)
+    servers.check_that_only_node_0_lacks(10)
+
+
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_no_request_for_a_snapshot_gets_a_lost_one(own_service, monkeypatch, is_cold):
+    """W219."""
+    service = (servers := TwoServers(own_service)).service
+    servers.restart_on_the_replica(monkeypatch)
+    stop(service.indexers[0])
+    lost = [str(writer.append(table.refresh(), frames(10, 10))) for table in servers.tables]
+    servers.lead(range(1, 5), "catalog")
+    service.start_indexer(0)
+    for table in servers.tables:
+        eventually(lambda it=table: service.status(it, 1)["rows"] == 20)
+    if is_cold:
+        servers.restart(0, monkeypatch)
+        eventually(lambda: service.status(servers.tables[0], 0)["nodes"] == 5)
+    for table, snapshot in zip(servers.tables, lost, strict=True):
+        now = datetime.now(UTC).isoformat()
+        for way in [{"exact": snapshot}, {"at_least": snapshot}, {"ref": "main"}, {"as_of": now}]:
+            assert servers.count(table, 0, snapshot=way) != 20, way
+        assert servers.count(table, 0, max_staleness_ms=3_600_000) != 20

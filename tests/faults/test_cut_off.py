@@ -12,6 +12,7 @@ from history import faults
 from history.choices import FRESH_SECONDS
 
 pytestmark = pytest.mark.own_cores(2)
+HOUR = {"max_staleness_ms": 3_600_000}
 
 
 def is_ready(rig, node):
@@ -41,9 +42,10 @@ def test_no_isolated_node_answers_from_the_past(rig):
         rig.failing("catalog", "node-1", fault="reset"),
     ):
         with faults.paused(rig, "node-2"):
+            known = rig.writer.head
             rig.writer.delete()
             stale_at = time.monotonic() + FRESH_SECONDS
-            rig.catch_up(nodes=[1, 3])
+            rig.catch_up(nodes=[3])
             eventually(lambda: rig.error_code(0) == "catalog_unavailable")
             assert not is_ready(rig, 0)
             # Its peers may be reading a server that a failover has left behind (W145).
@@ -57,10 +59,48 @@ def test_no_isolated_node_answers_from_the_past(rig):
             assert "error" in answer or answer["snapshot"]["id"] == rig.writer.head
 
         rig.catch_up(nodes=[2, 3])
-        # A node that has lost only the catalog still hears from its peers.
-        rig.writer.delete()
-        head = {"snapshot": {"at_least": rig.writer.head}, "max_staleness_ms": 3_600_000}
-        eventually(lambda: rig.error_code(1, **head) is None)
-        assert rig.ask(1, **head)["staleness_ms"] >= 55_000
+        # A node that has lost only the catalog keeps its version: later ones may be lost (W219).
+        stale = rig.ask(1, **HOUR)
+        assert stale["snapshot"]["id"] == known and stale["staleness_ms"] >= 55_000
+        head = {"snapshot": {"at_least": rig.writer.head}, "deadline_ms": 3000}
+        assert rig.error_code(1, **head, **HOUR) == "catalog_unavailable"
     rig.catch_up()
     eventually(lambda: all(rig.members(node) == 4 and is_ready(rig, node) for node in range(4)))
+
+
+def test_nodes_without_their_catalog_cost_the_others_no_answer(rig):
+    """W219. Whichever three nodes are the watchers, one of these is among them."""
+    rig.launch(nodes=5, indexers=1)
+    rig.show_one_catalog()
+    with rig.failing("catalog", "node-[012]", fault="reset"):
+        # They have lost it for longer than a proof lasts.
+        while rig.error_code(0, deadline_ms=1000) != "catalog_unavailable":
+            rig.writer.delete()
+            assert all(rig.error_code(node) is None for node in (3, 4))
+        for _ in range(10):
+            rig.writer.delete()
+            for node in (3, 4):
+                while (answer := rig.ask(node)).get("snapshot", {}).get("id") != rig.writer.head:
+                    assert "error" not in answer
+
+
+@pytest.mark.parametrize("commits_before", [1, 25])
+def test_a_node_without_its_catalog_serves_nothing_that_its_peers_saw_rolled_back(
+    rig, commits_before
+):
+    """W219."""
+    rig.launch(nodes=4, indexers=1)
+    good = rig.writer.head
+    rig.show_one_catalog()
+    bad = rig.writer.head
+    with rig.failing("catalog", "node-1", fault="reset"):
+        for _ in range(commits_before):
+            rig.writer.append()
+            rig.catch_up(nodes=[2])
+        rig.writer.table.manage_snapshots().set_current_snapshot(int(good)).commit()
+        rig.writer.publish()
+        rig.writer.append()
+        rig.catch_up(nodes=[0, 2, 3])
+        eventually(lambda: rig.error_code(1, deadline_ms=1000, **HOUR), timeout=10)
+        for _ in range(3):
+            assert rig.ask(1, deadline_ms=1000, **HOUR).get("snapshot", {}).get("id") != bad

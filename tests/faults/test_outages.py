@@ -35,6 +35,21 @@ def watchers(rig: Rig) -> set[str]:
     return eventually(lambda: (found := catalog_readers(rig)) and len(found) == 3 and found)
 
 
+def commit_while_some_lack_the_catalog(rig: Rig, lacking: set[str]) -> None:
+    """All must hear of the commit and its version. Only those that check it may serve it."""
+    rig.writer.delete()
+    rig.catch_up(nodes=[node for node, name in enumerate(rig.nodes) if name not in lacking])
+    head = {"snapshot": {"at_least": rig.writer.head}, "deadline_ms": 300}
+
+    def has_heard(node: int) -> bool:
+        status = requests.get(rig.search_urls[node].removesuffix("/search")).json()
+        refusal = rig.ask(node, **head)["error"]["message"]
+        return status["snapshots"][0]["id"] == rig.writer.head and "its own catalog" in refusal
+
+    for name in lacking:
+        eventually(lambda name=name: has_heard(rig.nodes.index(name)))
+
+
 def test_a_new_index_leaves_every_node_ready(tmp_path: Path) -> None:
     with Lake(tmp_path) as lake:
         service = Service(lake, AWS_ACCESS_KEY_ID="service")
@@ -84,8 +99,7 @@ def test_one_node_that_has_the_catalog_tells_all_others_of_new_versions(rig: Rig
         others = set(rig.nodes) - {min(set(rig.nodes) - usual)}
         with rig.failing("catalog", "|".join(map(re.escape, others)), **failure):
             for _ in range(2):
-                rig.writer.delete()
-                rig.catch_up()
+                commit_while_some_lack_the_catalog(rig, others)
         rig.catch_up()
         if failure["fault"] == "reset":
             assert watchers(rig) == usual
@@ -100,10 +114,6 @@ def test_a_watcher_that_has_seen_more_than_the_others_finds_the_stand_in(rig: Ri
     def state_reads() -> int:
         return int(rig.lake.store_stats(client=stand_in, key="state.json")["requests"])
 
-    def commit() -> None:
-        rig.writer.delete()
-        rig.catch_up()
-
     with ExitStack() as outage:
         losses = {name: outage.enter_context(ExitStack()) for name in usual}
         before = state_reads()
@@ -113,11 +123,11 @@ def test_a_watcher_that_has_seen_more_than_the_others_finds_the_stand_in(rig: Ri
         eventually(lambda: state_reads() > before + 10)
         for name, loss in losses.items():
             loss.close()
-            commit()
+            commit_while_some_lack_the_catalog(rig, usual - {name})
             node = rig.nodes.index(name)
             eventually(lambda node=node: rig.error_code(node, snapshot={"ref": "main"}) is None)
             loss.enter_context(rig.failing("catalog", name, fault="reset"))
-            commit()
+            commit_while_some_lack_the_catalog(rig, usual)
 
 
 def test_a_watcher_that_loses_the_store_is_not_ready_and_holds_nobody_back(rig: Rig) -> None:

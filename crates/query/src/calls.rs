@@ -121,7 +121,7 @@ impl Calls<'_> {
         self.batch.send(
             peer,
             request,
-            matches!(call, Call::Observe { .. } | Call::Served { .. } | Call::BeginTurn { .. }),
+            matches!(call, Call::Observe { .. } | Call::Warmed { .. } | Call::BeginTurn { .. }),
         );
     }
 

@@ -134,8 +134,8 @@ impl Node {
                 is_used.then(|| table.observer.uses.note_peers());
                 Ok(reply(table.observer.report_to_peer(known, stand_in).await))
             }
-            Call::Served { table, generation } => {
-                self.tables.table_for_peer(&table).await?.serves(generation).await;
+            Call::Warmed { table, generation } => {
+                self.tables.table_for_peer(&table).await?.holds(generation).await;
                 Ok(reply(()))
             }
             Call::Resolve { table, wanted, generation } => {

@@ -44,8 +44,8 @@ pub enum Call {
     /// A `Resolution` and the table's `SharedObservation`, from a catalog read that starts after this call.
     /// The index's state is read too, unless the node has one of at least this generation.
     Resolve { table: Arc<str>, wanted: WantedSnapshot, generation: u64 },
-    /// Nothing, once the node serves a version of at least this generation.
-    Served { table: Arc<str>, generation: u64 },
+    /// Nothing, once the node has waited for the owners of a version of at least this generation.
+    Warmed { table: Arc<str>, generation: u64 },
     /// A small object that every node needs, [`Relayed`]. For a root, the caller names one that it has.
     Relay { table: Arc<str>, object: ObjectRef, base: Option<ObjectRef> },
     /// What the node has of an object, as a [`Stock`].

@@ -11,7 +11,7 @@ use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, VersionEntry, WantedSnapshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::api::{ErrorCode, SnapshotChoice};
+use crate::api::{ErrorCode, QueryError, SnapshotChoice};
 use crate::failure::{Failure, Result};
 use crate::follow::{FollowedTable, Freshness, Pinned, Staleness, TableState};
 use crate::mount::Version;
@@ -97,20 +97,24 @@ impl Node {
         Ok((timeout_at(deadline, found).await.map_err(late)??, Staleness::default()))
     }
 
-    /// Waits until a version is `pinned`. The usual reads are too rare to prove a strict `freshness`.
+    /// Waits until a version is `pinned`. The usual reads are too rare to prove a strict `freshness`, and
+    /// in a large cluster too rare to wait for.
     async fn proving(
         &self,
         table: &FollowedTable,
         freshness: Freshness,
         pinned: impl Future<Output = Result<Pinned>>,
     ) -> Result<Pinned> {
-        if !freshness.is_strict() {
-            return pinned.await;
-        }
+        let read = async {
+            match freshness.is_strict() {
+                true => Box::pin(self.keep_reading(table)).await,
+                false => Box::pin(table.observer.check_versions_now()).await,
+            }
+        };
         tokio::select! {
             biased;
             pinned = pinned => pinned,
-            never = Box::pin(self.keep_reading(table)) => match never {},
+            never = read => match never {},
         }
     }
 
@@ -184,6 +188,11 @@ impl Node {
                     "this node has not served snapshot {id} yet, and has had no answer from the catalog for {silence} s"
                 );
                 return Err(ErrorCode::CatalogUnavailable.because(message).into());
+            }
+            let is_the_cause =
+                |it: &QueryError| cause.is_none() || it.code == ErrorCode::CatalogUnavailable;
+            if let Some(unshown) = state.borrow().unshown().filter(is_the_cause) {
+                return Err(unshown.into());
             }
             Err(cause.unwrap_or_else(|| match &*state.borrow() {
                 state if state.within(freshness).is_none() => state.staleness(freshness).into(),

@@ -30,6 +30,8 @@ const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// About so many nodes may try the catalog in the watchers' place in each [`SHIFT`].
 const TRIERS: usize = 3;
 const SHIFT: Duration = Duration::from_secs(2);
+/// All nodes together read a table at most so often a second to check the versions that they hear of.
+const CHECKS_A_SECOND: u32 = 50;
 
 pub struct Links {
     pub catalog: Catalog,
@@ -58,6 +60,14 @@ impl Default for Turns {
 }
 
 impl Turns {
+    /// The time until this node may next check a version. Each has times of its own, and waits for no other.
+    fn until_check(&self, nodes: usize) -> Duration {
+        let (began, first) = self.first_shift;
+        let period = Duration::from_secs(nodes.max(1) as u64) / CHECKS_A_SECOND;
+        let since = began.elapsed() + period.mul_f64(f64::from(first) / f64::from(u32::MAX));
+        period - Duration::from_nanos((since.as_nanos() % period.as_nanos()) as u64)
+    }
+
     fn is_on_shift(&self, nodes: usize) -> bool {
         let (began, first) = self.first_shift;
         let shift = u64::from(first) + began.elapsed().as_secs() / SHIFT.as_secs();
@@ -82,6 +92,11 @@ impl Links {
     pub fn may_try(&self, subject: &str) -> bool {
         self.turns.is_on_shift(self.peers.cluster.members().nodes().len())
             || self.peers.watchers(subject).is_empty()
+    }
+
+    /// The time until this node may read the catalog for a version that it has heard of.
+    pub fn until_check(&self) -> Duration {
+        self.turns.until_check(self.peers.cluster.members().nodes().len())
     }
 
     /// Runs `open` in this node's turn.
@@ -126,6 +141,20 @@ impl Links {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_hear_of_a_version_at_once_check_it_at_a_bounded_rate() {
+        fastrand::seed(1);
+        for (nodes, longest_s) in [(5, 0.1), (100, 2.0), (1000, 20.0)] {
+            let mut reads = [0; 21];
+            for turns in (0..nodes).map(|_| Turns::default()).collect::<Vec<_>>() {
+                let wait = turns.until_check(nodes);
+                assert!(wait.as_secs_f64() <= longest_s);
+                reads[wait.as_secs() as usize] += 1;
+            }
+            assert!(reads.iter().all(|&it| it <= CHECKS_A_SECOND * 3 / 2), "{reads:?}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn every_node_has_shifts_and_few_have_one_at_a_time() {

@@ -24,6 +24,20 @@ pub enum Protection {
 }
 
 impl Index {
+    /// The `failure` that an expiry has caused, and how to prevent it if lakepin's tags do not.
+    pub fn with_expiry_remedies(&self, failure: impl std::fmt::Display) -> String {
+        let spare = "Let expiry spare each snapshot for five minutes after it was the head, and for as \
+                     long as a job reads it";
+        match self.gets_commits() {
+            true if gets_tags(&self.table) => failure.to_string(),
+            true => format!("{failure}. {spare}"),
+            false => format!(
+                "{failure}. {spare}, or have lakepin protect it with `lakepin index commits {} on`",
+                self.table.name
+            ),
+        }
+    }
+
     pub(crate) fn protection(&self, snapshot_id: i64) -> Protection {
         let Self { table, state, .. } = self;
         let served = state.current.and_then(|it| it.snapshot_id);

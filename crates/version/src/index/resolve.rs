@@ -57,6 +57,15 @@ impl Index {
         !self.may_yet_show(id) && answer(self, &recent, &WantedSnapshot::AtLeast(id)).is_off_main()
     }
 
+    /// The sequence number of a recent snapshot, also if that has expired. It reads nothing.
+    pub fn sequence_number_of(&self, id: i64) -> Option<i64> {
+        if let Some(snapshot) = self.table.metadata.snapshot_by_id(id) {
+            return Some(snapshot.sequence_number());
+        }
+        let link = Versions::recent(&self.state.log).link(id).filter(|_| !self.has_older_table());
+        link.map(|link| link.sequence_number)
+    }
+
     /// Whether the table may lack snapshot `id` only because it is older than the state.
     fn may_yet_show(&self, id: i64) -> bool {
         self.has_older_table() && self.table.metadata.snapshot_by_id(id).is_none()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::observation::FRESH_FOR;
+use super::heads::FRESH_FOR;
 use super::sleep::slept_since;
 use crate::limits::DEFAULT_STALENESS_MS;
 

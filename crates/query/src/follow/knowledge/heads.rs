@@ -1,13 +1,18 @@
 //! Proves how recently a snapshot was the head of `main`, from this process's own clock alone.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use lakepin_blocks::ObjectId;
 use lakepin_version::ColumnsDigest;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::observation::FRESH_FOR;
 use crate::limits::STALENESS;
+
+/// How long a version serves after it was last known to be the head. The promise is 60 s; the rest
+/// is for the query itself.
+pub const FRESH_FOR: Duration = Duration::from_secs(55);
 
 /// What a table's head was. A change of the schema or the name mapping moves it as a commit does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +26,7 @@ pub struct Head {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Indexed {
     pub head: Head,
-    /// Its snapshot's, while that is retained.
+    /// Its snapshot's, unless the table has never got that far.
     pub sequence_number: Option<i64>,
 }
 
@@ -31,6 +36,8 @@ pub struct Sighting {
     pub head: Head,
     /// The highest sequence number that was known by then. A catalog may show a lower one for a while.
     pub last_sequence_number: i64,
+    /// Stands for the table's metadata file.
+    pub metadata_file: ObjectId,
 }
 
 /// A sighting, and when the latest read that showed it began.
@@ -73,11 +80,6 @@ impl Heads {
         while self.reads.pop_front_if(is_useless).is_some() {}
     }
 
-    /// What the latest read showed.
-    pub fn last(&self) -> Option<Proof> {
-        self.reads.back().copied()
-    }
-
     /// The latest read at or after which `indexed` was the head.
     pub fn proof(&self, indexed: Indexed) -> Option<Proof> {
         self.reads.iter().rfind(|(sighting, _)| sighting.proves(indexed)).copied()
@@ -86,8 +88,6 @@ impl Heads {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn head(snapshot_id: i64, schema_id: i32) -> Head {
@@ -95,7 +95,7 @@ mod tests {
     }
 
     fn seen(head: Head, last_sequence_number: i64) -> Sighting {
-        Sighting { head, last_sequence_number }
+        Sighting { head, last_sequence_number, metadata_file: ObjectId::derived(0) }
     }
 
     fn last_head_at(heads: &Heads, head: Head, sequence_number: Option<i64>) -> Option<Instant> {

@@ -8,13 +8,9 @@ use lakepin_version::Progress;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::heads::{Head, Indexed, Proof, Sighting};
-use super::source::Described;
+use super::heads::{Head, Heads, Indexed, Proof, Sighting};
+use super::source::{Described, KnowledgeSource};
 use crate::api::{SnapshotName, TagStatus};
-
-/// How long a version serves after it was last known to be the head. The promise is 60 s; the rest
-/// is for the query itself.
-pub const FRESH_FOR: Duration = Duration::from_secs(55);
 
 /// The facts of one catalog read.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -123,6 +119,22 @@ impl Observation {
         self.proof.map(|(_, at)| at)
     }
 
+    /// The newest version's snapshot.
+    pub fn snapshot_id(&self) -> Option<i64> {
+        self.facts.indexed?.head.snapshot_id
+    }
+
+    /// Whether the proof is a read that showed that very snapshot as the head.
+    pub fn is_sighted(&self) -> bool {
+        self.proof.zip(self.facts.indexed).is_some_and(|((seen, _), it)| seen.head == it.head)
+    }
+
+    /// Takes a better proof from this node's `own` reads, whose state may be too old to name the version.
+    pub fn prove_by(&mut self, own: &Heads) {
+        let own = self.facts.indexed.and_then(|indexed| own.proof(indexed));
+        self.proof = self.proof.into_iter().chain(own).max_by_key(|(_, at)| *at);
+    }
+
     /// Keeps the later facts of the index, the later ones of the table, and the best proof that either
     /// holds. A node that has lost the store goes on reading the table. One that has just begun to read
     /// the catalog has the latest facts, but no proof until the indexer catches up.
@@ -164,9 +176,9 @@ impl SharedObservation {
     }
 
     /// The observation in a reply to a call that left at `sent_at`. The call arrived later than that, so
-    /// any delay on the way makes the observation look older, and never newer. Its proof holds no later
-    /// than the peer is `trusted_until`.
-    pub fn observation(self, sent_at: Instant, trusted_until: Instant) -> Option<Observation> {
+    /// any delay on the way makes the observation look older, and never newer. Its proof holds only as
+    /// far as this node's `own` reads bear it out.
+    pub fn observation(self, sent_at: Instant, own: &KnowledgeSource) -> Option<Observation> {
         let at = |age_us: i64| {
             let span = Duration::from_micros(age_us.unsigned_abs());
             let at = if age_us < 0 { sent_at.checked_add(span) } else { sent_at.checked_sub(span) };
@@ -177,7 +189,7 @@ impl SharedObservation {
             facts: self.facts,
             read_at: at(self.read_age_us)?,
             table_read_at: at(self.table_read_age_us)?,
-            proof: claim.map(|(sighting, at)| (sighting, at.min(trusted_until))),
+            proof: claim.and_then(|claim| own.bear_out(claim)),
             claimed_at: claim.map(|(_, at)| at),
         })
     }
@@ -194,9 +206,10 @@ mod tests {
         seen_as_head_at: Option<Instant>,
     ) -> Observation {
         let head = Head { snapshot_id: Some(sequence_number), schema_id: 0, columns: None };
+        let metadata_file = ObjectId::derived(sequence_number);
         let facts = Facts {
             identity: ObjectId::random(),
-            metadata_file: ObjectId::random(),
+            metadata_file,
             last_commit_ms: 0,
             generation: 1,
             root: None,
@@ -210,7 +223,7 @@ mod tests {
             indexer_error: None,
             progress: None,
         };
-        let sighting = Sighting { head, last_sequence_number: sequence_number };
+        let sighting = Sighting { head, last_sequence_number: sequence_number, metadata_file };
         Observation {
             facts,
             read_at,
@@ -225,9 +238,11 @@ mod tests {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
         tokio::time::advance(Duration::from_secs(100)).await;
-        for (trusted_until, proved_at) in [(9, 5), (3, 3)] {
+        for (own_read_at, proved_at) in [(9, 5), (3, 3)] {
             let report = observation(1, at(12), Some(at(8))).report(at(10), Described::default());
-            let heard = report.observation(at(7), at(trusted_until)).unwrap();
+            let own = KnowledgeSource::new(Default::default(), "a");
+            own.note_own_read([report.facts.metadata_file].into_iter(), at(own_read_at));
+            let heard = report.observation(at(7), &own).unwrap();
             assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(proved_at))));
         }
     }

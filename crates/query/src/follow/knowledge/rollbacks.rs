@@ -181,6 +181,10 @@ impl Rollbacks {
         }
     }
 
+    pub fn watches(&self, id: i64) -> bool {
+        self.0.iter().any(|it| it.id == id)
+    }
+
     /// Snapshot `id`, if it has to be traced.
     pub fn untraced(&self, id: i64) -> Option<Watched> {
         self.0.iter().find(|it| it.id == id && it.place == Place::Untraced).copied()

@@ -4,8 +4,8 @@
 //! may do so at the same address. So a node believes a peer only if that has seen the metadata file of
 //! the node's own last read. The two catalogs may have parted right afterwards, so the peer's word proves
 //! nothing for a later time than that read. They may also have parted long before, if the node's catalog
-//! has lost the commits that follow the file. So those count only as of a time at which the peer saw that
-//! they were yet to come.
+//! has lost the commits that follow the file. So a peer's proof counts only if it is about a file that the
+//! node's own catalog has had.
 //!
 //! Another address is more likely a clone's. It counts only once a commit has appeared at both addresses
 //! while nodes were watching them.
@@ -20,10 +20,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::heads::Proof;
+
 /// Every node reads each table itself this often.
 pub const OWN_READ_EVERY: Duration = Duration::from_secs(20);
+/// A proof is about a file from before the commits that the indexers have yet to follow.
+const KEPT_FILES: usize = 256;
 /// Two nodes do not read a table at the same moment.
-const KEPT_FILES: usize = 32;
+const TOLD_FILES: usize = 32;
 
 /// The other addresses that have shown a commit of this node's catalog, as fingerprints.
 pub type Addresses = Arc<Mutex<HashSet<String>>>;
@@ -37,21 +41,18 @@ pub struct KnowledgeSource {
 
 struct OwnReads {
     /// The table's latest metadata files, oldest first.
-    files: VecDeque<StateFileRead<Instant>>,
+    files: VecDeque<MetadataFile<Instant>>,
     /// When the last read began. It showed the last of those.
     read_at: Instant,
-    /// The latest file of a peer that has gone on from that read, and until when the peer was trusted.
-    /// On a busy table, peers soon forget ours.
-    sequel: Option<(ObjectId, Instant)>,
+    /// The latest file of a peer that has gone on from that read. On a busy table, peers soon forget ours.
+    sequel: Option<ObjectId>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct StateFileRead<Time> {
+struct MetadataFile<Time> {
     id: ObjectId,
     /// Whether it appeared while the node was watching.
     is_commit: bool,
-    /// When the last read began that showed this file or an earlier one.
-    unreplaced: Option<Time>,
     /// When the node knew that another had taken its place.
     replaced: Option<Time>,
 }
@@ -60,15 +61,15 @@ struct StateFileRead<Time> {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Described {
     address: String,
-    files: Vec<StateFileRead<Duration>>,
+    files: Vec<MetadataFile<Duration>>,
     read: Duration,
 }
 
 /// What a peer's word is worth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Trust {
-    /// Its catalog has all that this node's had at that time.
-    Until(Instant),
+    /// Its catalog has all that this node's had at its last read.
+    Believed,
     /// It has not read the table since this node saw a later state.
     Behind,
     /// It may read another catalog.
@@ -96,34 +97,39 @@ impl KnowledgeSource {
             }
             new.push(id);
         }
-        let unreplaced = files.back().and_then(|file| file.unreplaced);
         for id in new.into_iter().rev() {
             files.back_mut().into_iter().for_each(|file| file.replaced = Some(Instant::now()));
-            files.push_back(StateFileRead { id, is_commit, unreplaced, replaced: None });
+            files.push_back(MetadataFile { id, is_commit, replaced: None });
         }
-        files.back_mut().into_iter().for_each(|file| file.unreplaced = Some(began));
         files.drain(..files.len().saturating_sub(KEPT_FILES));
         if std::mem::replace(read_at, began) != began || files.back().map(|it| it.id) != last {
             *sequel = None;
         }
     }
 
-    /// Notes that the last read lacked commits which had been made, so they were not yet to come.
-    pub fn note_loss(&self) {
-        self.own.lock().files.iter_mut().for_each(|file| file.unreplaced = None);
-    }
-
-    /// For the reply to a call that arrived at `asked_at`.
-    pub fn describe(&self, asked_at: Instant) -> Described {
-        let aged = |file: &StateFileRead<Instant>| StateFileRead {
+    /// For the reply to a peer's call.
+    pub fn describe(&self) -> Described {
+        let aged = |file: &MetadataFile<Instant>| MetadataFile {
             id: file.id,
             is_commit: file.is_commit,
-            unreplaced: file.unreplaced.map(|at| asked_at - at),
             replaced: file.replaced.map(|at| at.elapsed()),
         };
         let own = self.own.lock();
-        let files = own.files.iter().map(aged).collect();
+        let files =
+            own.files.range(own.files.len().saturating_sub(TOLD_FILES)..).map(aged).collect();
         Described { address: self.address.clone(), files, read: own.read_at.elapsed() }
+    }
+
+    /// Whether this node's own reads have shown that metadata `file`, or one that followed it.
+    pub fn has_shown(&self, file: ObjectId) -> bool {
+        self.own.lock().files.iter().rev().any(|it| it.id == file)
+    }
+
+    /// As much of a believed peer's proof as this node's own reads bear out.
+    pub fn bear_out(&self, (sighting, at): Proof) -> Option<Proof> {
+        let own = self.own.lock();
+        let file = own.files.iter().rfind(|it| it.id == sighting.metadata_file)?;
+        Some((sighting, file.replaced.into_iter().fold(at.min(own.read_at), Instant::min)))
     }
 
     /// When this node's last good read began.
@@ -136,8 +142,8 @@ impl KnowledgeSource {
         self.own.lock().files.back().map(|it| it.id) == peer.files.last().map(|it| it.id)
     }
 
-    /// The trust in the reply to a call that left at `sent_at`.
-    pub fn trust_in(&self, peer: &Described, sent_at: Instant) -> Trust {
+    /// The trust in a reply that has just come.
+    pub fn trust_in(&self, peer: &Described) -> Trust {
         let (mut own, mut joined) = (self.own.lock(), self.joined.lock());
         let theirs = |id| peer.files.iter().find(|file| file.id == id);
         if self.address != peer.address && !joined.contains(&peer.address) {
@@ -148,28 +154,22 @@ impl KnowledgeSource {
             joined.insert(peer.address.clone());
         }
         let own_age = own.read_at.elapsed();
-        let unreplaced = match own.files.back().and_then(|last| theirs(last.id)) {
-            Some(StateFileRead { replaced: None, .. }) => return Trust::Until(own.read_at),
+        match own.files.back().and_then(|last| theirs(last.id)) {
             // One catalog cannot show us a file after it has shown them the next.
-            Some(file) if file.replaced > Some(own_age) => return Trust::None,
-            file => file.and_then(|file| sent_at.checked_sub(file.unreplaced?)),
-        };
-        let by_sequel = own.sequel.and_then(|(id, until)| theirs(id).and(Some(until)));
-        // An old time would soon keep nothing fresh, so the node had better read the table itself.
-        match unreplaced.max(by_sequel).filter(|at| own.read_at - *at < OWN_READ_EVERY) {
-            Some(at) => {
-                let until = at.min(own.read_at);
-                own.sequel = peer.files.last().map(|it| (it.id, until));
-                Trust::Until(until)
+            Some(file) if file.replaced > Some(own_age) => Trust::None,
+            file if file.or_else(|| theirs(own.sequel?)).is_some() => {
+                own.sequel = peer.files.last().map(|it| it.id);
+                Trust::Believed
             }
-            None if peer.read > own_age => Trust::Behind,
-            None => Trust::None,
+            _ if peer.read > own_age => Trust::Behind,
+            _ => Trust::None,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::heads::{Head, Sighting};
     use super::*;
 
     /// Reads a table whose metadata files are these, oldest first.
@@ -182,11 +182,11 @@ mod tests {
     }
 
     fn trust(ours: &KnowledgeSource, theirs: &KnowledgeSource) -> Trust {
-        ours.trust_in(&theirs.describe(Instant::now()), Instant::now())
+        ours.trust_in(&theirs.describe())
     }
 
     fn believes(ours: &KnowledgeSource, theirs: &KnowledgeSource) -> bool {
-        trust(ours, theirs) == Trust::Until(ours.read_at())
+        trust(ours, theirs) == Trust::Believed
     }
 
     async fn source(address: &str, files: &[u8]) -> KnowledgeSource {
@@ -232,18 +232,20 @@ mod tests {
         assert_eq!(trust(&ours, &theirs), Trust::None);
     }
 
-    /// W210.
+    /// W210, W218, W219.
     #[tokio::test(start_paused = true)]
-    async fn a_peers_later_commits_count_only_as_of_a_read_that_lacked_them() {
-        let (paused, restarted) = (source("a", &[1]).await, source("a", &[]).await);
+    async fn a_peers_proof_counts_only_for_a_file_of_our_own_catalog_and_while_that_had_it() {
+        let ours = source("a", &[1, 2]).await;
+        let replaced_at = ours.read_at();
+        read(&ours, [1, 2]).await;
         tokio::time::advance(OWN_READ_EVERY).await;
-        let (watching, ours) = (source("a", &[1]).await, source("a", &[2]).await);
-        let watched_at = watching.read_at();
-        for theirs in [&paused, &restarted, &watching] {
-            read(theirs, 1..=3).await;
-        }
-        let found = [&paused, &restarted, &watching].map(|theirs| trust(&ours, theirs));
-        assert_eq!(found, [Trust::None, Trust::None, Trust::Until(watched_at)]);
+        let proved_at = |file: u8| {
+            let head = Head { snapshot_id: Some(file.into()), schema_id: 0, columns: None };
+            let metadata_file = ObjectId::derived(file);
+            let sighting = Sighting { head, last_sequence_number: 0, metadata_file };
+            ours.bear_out((sighting, Instant::now())).map(|(_, at)| at)
+        };
+        assert_eq!([1, 2, 3].map(proved_at), [Some(replaced_at), Some(ours.read_at()), None]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! What a node knows of a table, and whether it may answer from what it serves.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,9 +8,10 @@ use lakepin_version::Progress;
 use tokio::time::Instant;
 
 use super::freshness::{Freshness, Staleness};
+use super::heads::Heads;
 use super::observation::Observation;
 use super::rollbacks::{Place, Rollbacks};
-use super::source::OWN_READ_EVERY;
+use super::source::{KnowledgeSource, OWN_READ_EVERY};
 use crate::api::{ErrorCode, QueryError};
 use crate::mount::Version;
 
@@ -20,6 +22,12 @@ pub const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
 pub struct TableState {
     pub(in crate::follow) observation: Observation,
     pub(in crate::follow) served: Option<Served>,
+    /// The later versions that are ready for queries, oldest first.
+    pub(in crate::follow) waiting: VecDeque<Waiting>,
+    /// The snapshots that this node's own reads show on `main`, or behind a cut in it.
+    shown: Vec<i64>,
+    /// Whether the observation is of a metadata file that only peers have seen.
+    is_hearsay: bool,
     /// The served snapshot, if a rollback has abandoned it. Observations tell that only for a while.
     abandoned: Option<i64>,
     /// The snapshots of which this node's own reads do not rule out a rollback.
@@ -48,7 +56,27 @@ pub(in crate::follow) struct Served {
     pub heard_at: Instant,
 }
 
+/// A version that is mounted and warm, and that this node's own reads have yet to bear out.
+pub(in crate::follow) struct Waiting {
+    pub version: Arc<Version>,
+    /// The last one in which it was the newest.
+    pub observation: Observation,
+    /// When this node had heard of it.
+    pub since: Instant,
+}
+
 impl Served {
+    /// A `version` as of the last `observation` in which it was the newest.
+    pub fn new(version: Arc<Version>, observation: &Observation) -> Self {
+        Self {
+            version,
+            generation: observation.facts.generation,
+            proved_at: observation.proved_at(),
+            claimed_at: observation.claimed_at,
+            heard_at: observation.read_at,
+        }
+    }
+
     /// When its snapshot was last the head, by any node's word.
     pub fn head_at(&self) -> Option<Instant> {
         self.proved_at.and(self.proved_at.max(self.claimed_at))
@@ -65,6 +93,9 @@ impl TableState {
         Self {
             observation,
             served,
+            waiting: VecDeque::new(),
+            shown: Vec::new(),
+            is_hearsay: false,
             abandoned: None,
             doubted: Vec::new(),
             read_error,
@@ -95,11 +126,72 @@ impl TableState {
         self.served.as_ref()?.version.snapshot_id()
     }
 
-    /// Takes in an observation. The served snapshot stays abandoned until `main` has it again.
-    pub(in crate::follow) fn merge(&mut self, observation: Observation) {
+    /// The served snapshot and the newest indexed one.
+    pub(in crate::follow) fn snapshots_in_use(&self) -> Vec<i64> {
+        self.served_snapshot().into_iter().chain(self.observation.snapshot_id()).collect()
+    }
+
+    /// The newest version that this node holds its share of, its generation, and when it was last the newest.
+    pub(in crate::follow) fn held(&self) -> Option<(&Arc<Version>, u64, Instant)> {
+        match self.waiting.back() {
+            Some(Waiting { version, observation, .. }) => {
+                Some((version, observation.facts.generation, observation.read_at))
+            }
+            None => self.served.as_ref().map(|it| (&it.version, it.generation, it.heard_at)),
+        }
+    }
+
+    /// Takes in an observation, and the proofs of this node's own `heads`. The served snapshot stays
+    /// abandoned until `main` has it again.
+    pub(in crate::follow) fn merge(&mut self, observation: Observation, heads: &mut Heads) {
         self.abandoned = self.served_snapshot().filter(|_| self.is_rolled_back());
         self.observation.merge(observation);
         self.abandoned.take_if(|id| self.observation.facts.is_on_main(*id));
+        let newest = &mut self.observation;
+        newest.prove_by(heads);
+        heads.note_commit(newest.facts.indexed.and_then(|it| it.sequence_number).unwrap_or(0));
+        let is_newest = |version: &Version| Some(version.name.root) == newest.facts.root;
+        for Waiting { version, observation, .. } in &mut self.waiting {
+            match is_newest(version) {
+                true => observation.clone_from(newest),
+                false => observation.prove_by(heads),
+            }
+        }
+        if let Some(served) = &mut self.served
+            && is_newest(&served.version)
+            && self.waiting.is_empty()
+        {
+            served.proved_at = served.proved_at.max(newest.proved_at());
+            (served.claimed_at, served.heard_at) = (newest.claimed_at, newest.read_at);
+            served.generation = newest.facts.generation;
+        }
+        newest.proved_at().into_iter().for_each(|at| heads.forget_before(at));
+    }
+
+    /// Whether this node's own reads have shown the snapshot of an `observation`'s version on `main`.
+    pub(in crate::follow) fn has_shown(&self, observation: &Observation) -> bool {
+        observation.is_sighted()
+            || observation.snapshot_id().is_some_and(|id| self.shown.contains(&id))
+    }
+
+    /// Whether they have also proved it to be no older than the served one. A rollback that only a peer
+    /// has seen leads to a snapshot of `main` too.
+    pub(in crate::follow) fn bears_out(&self, observation: &Observation) -> bool {
+        let served = self.served.as_ref().and_then(|it| it.proved_at);
+        self.has_shown(observation) && observation.proved_at().is_some_and(|at| Some(at) >= served)
+    }
+
+    /// Whether another read of this node's own would tell no more of what it has heard of `since` then.
+    pub(in crate::follow) fn has_checked(&self, since: Instant) -> bool {
+        !self.is_hearsay || since < self.own_read_at
+    }
+
+    /// Whether only a read of this node's own can let it move to the newest version.
+    pub(in crate::follow) fn awaits_own_read(&self) -> bool {
+        let served = self.served.as_ref().filter(|_| self.waiting.is_empty());
+        self.is_hearsay
+            && self.observation.facts.root != served.map(|it| it.version.name.root)
+            && !self.bears_out(&self.observation)
     }
 
     /// Notes that the catalog has shown snapshot `id` to be off `main`.
@@ -109,14 +201,27 @@ impl TableState {
         }
     }
 
-    pub(in crate::follow) fn note_doubts(&mut self, rollbacks: &Rollbacks) {
+    /// Takes in what this node's own reads have shown.
+    pub(in crate::follow) fn note_reads(
+        &mut self,
+        source: &KnowledgeSource,
+        rollbacks: &Rollbacks,
+    ) {
         // What a trace has found comes into the facts only with the next read.
         self.doubted = rollbacks.ids_in(&[Place::Untraced, Place::Untraceable, Place::Abandoned]);
+        self.shown = rollbacks.ids_in(&[Place::OnMain, Place::BehindCut]);
+        self.is_hearsay = !source.has_shown(self.observation.facts.metadata_file);
+        if self.own_read_at < source.read_at() {
+            (self.own_read_at, self.own_error) = (source.read_at(), None);
+        }
     }
 
+    /// Peers look for a rollback only of the latest versions, so their silence on an older one says nothing.
     fn is_in_doubt(&self) -> bool {
-        let is_doubted = |id| self.doubted.contains(&id) && !self.observation.facts.is_on_main(id);
-        self.served_snapshot().is_some_and(is_doubted)
+        self.served_snapshot().is_some_and(|id| {
+            let is_unwatched = self.is_hearsay && self.observation.snapshot_id() != Some(id);
+            (is_unwatched || self.doubted.contains(&id)) && !self.observation.facts.is_on_main(id)
+        })
     }
 
     fn is_rolled_back(&self) -> bool {
@@ -178,17 +283,15 @@ impl TableState {
         let lack = self.lack_of_own_reads().filter(|_| !freshness.allows(self.own_read_at));
         lack.or_else(|| self.mount_error.clone()).unwrap_or_else(|| {
             match self.observation.facts.root {
-                Some(_) if freshness.is_named() && self.is_in_doubt() && !self.is_rolled_back() => {
-                    self.behind(
-                        "the table's history no longer leads to the indexed snapshot, and its \
+                Some(_) if freshness.is_named() && self.is_rolled_back() => self
+                    .behind("a rollback has abandoned the indexed snapshot that this node serves"),
+                Some(_) if let Some(unshown) = self.unshown() => unshown,
+                Some(_) if freshness.is_named() && self.is_in_doubt() => self.behind(
+                    "the table's history no longer leads to the indexed snapshot, and its \
                          earlier metadata files have not ruled out a rollback",
-                    )
-                }
+                ),
                 Some(_) if self.has_fresh_observation(freshness) => {
                     ErrorCode::IndexBehind.because("the newest version is still being mounted")
-                }
-                Some(_) if freshness.is_named() && self.is_rolled_back() => {
-                    self.behind("a rollback has abandoned the newest indexed snapshot")
                 }
                 Some(_) if freshness.is_named() => self.behind(
                     "no indexed snapshot is known to have been the head within `max_staleness_ms`",
@@ -197,6 +300,17 @@ impl TableState {
                     .behind("no indexed snapshot is known to have been the head in the last 60 s"),
                 None => self.behind("the index has no version yet"),
             }
+        })
+    }
+
+    /// The refusal of a node that has heard of a version which it needs its own catalog to bear out.
+    pub fn unshown(&self) -> Option<QueryError> {
+        let what = "this node has yet to see the newest indexed snapshot in its own catalog";
+        self.awaits_own_read().then(|| match &self.own_error {
+            Some(error) => {
+                ErrorCode::CatalogUnavailable.because(format!("{what}: {}", error.message))
+            }
+            None => ErrorCode::IndexBehind.because(what),
         })
     }
 

@@ -1,5 +1,6 @@
 //! Keeps observing a table: from the catalog, or from a node that reads it.
 
+mod checking;
 mod cuts;
 mod reader;
 mod resolving;
@@ -18,11 +19,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::reader::{CatalogReader, failure_of};
 use self::stand_in::{Heard, StandIn};
-use super::knowledge::heads::Head;
+use super::knowledge::heads::Heads;
 use super::knowledge::observation::{Observation, SharedObservation};
 use super::knowledge::rollbacks::Rollbacks;
 use super::knowledge::sleep::slept_since;
-use super::knowledge::source::{KnowledgeSource, OWN_READ_EVERY};
+use super::knowledge::source::KnowledgeSource;
 use super::knowledge::state::{CATALOG_SILENT_AFTER, TableState};
 use super::knowledge::uses::Uses;
 use super::links::Links;
@@ -53,6 +54,7 @@ pub struct Observer {
     catching_up: tokio::sync::Mutex<()>,
     stand_in: Mutex<StandIn>,
     source: Arc<KnowledgeSource>,
+    heads: Arc<Mutex<Heads>>,
     rollbacks: Arc<Mutex<Rollbacks>>,
 }
 
@@ -63,13 +65,14 @@ impl Observer {
         let (reader, observation) = CatalogReader::open(links, name).await?;
         let (uses, catching_up, stand_in) = Default::default();
         let mut state = TableState::new(observation);
-        state.note_doubts(&reader.rollbacks.lock());
+        state.note_reads(&reader.source, &reader.rollbacks.lock());
         Ok(Self {
             name: reader.table.name.to_string().into(),
             uses,
             state: watch::Sender::new(state),
             links: links.clone(),
             source: reader.source.clone(),
+            heads: reader.heads.clone(),
             rollbacks: reader.rollbacks.clone(),
             follower: reader.follower.clone(),
             reader: reader.into(),
@@ -116,58 +119,13 @@ impl Observer {
         let observe = self.observe(&state_is_due);
         let hear = self.hear_from_other_readers(doubt_store);
         let (renew, trace) = (self.renew_trust(), Box::pin(self.trace_cuts()));
-        tokio::join!(observe, hear, read_state, self.follow_progress(), renew, trace);
-    }
-
-    /// Reads the table now and then, since the peers' word counts only up to this node's own last read.
-    async fn renew_trust(&self) {
-        loop {
-            sleep_until(self.links.catalog.next_poll(Instant::now(), OWN_READ_EVERY)).await;
-            let (due_at, mut tried_at) = (Instant::now(), self.source.read_at());
-            while self.source.read_at() + RETRY_AFTER < due_at {
-                let Observation { read_at, claimed_at, .. } = self.state.borrow().observation;
-                // A catalog that answers nobody is left to those whose turn it is.
-                if claimed_at.max(Some(read_at)) > Some(tried_at) {
-                    tried_at = Instant::now();
-                    self.read_beside_peers().await;
-                }
-                self.state.send_if_modified(|state| {
-                    let is_shared = state.observation.read_at.elapsed() > WATCHER_BEHIND;
-                    state.own_error.take_if(|_| is_shared).is_some()
-                });
-                sleep(RETRY_AFTER).await;
-            }
-            if !self.is_asked() && !self.links.peers.watchers(&self.name).is_empty() {
-                self.links.hang_up().await;
-            }
-        }
-    }
-
-    /// What the newest version that this node has heard of is of.
-    fn newest_head(&self) -> Option<Head> {
-        self.state.borrow().observation.facts.indexed.map(|it| it.head)
+        let check = Box::pin(self.check_versions_in_turn());
+        tokio::join!(observe, hear, read_state, self.follow_progress(), renew, check, trace);
     }
 
     async fn read_table(&self, reader: &mut CatalogReader) -> Result<Observation> {
-        let heard = self.state.borrow().observation.facts.indexed;
-        let served = self.state.borrow().served_snapshot();
-        reader.read_table(heard, served).await
-    }
-
-    async fn read_beside_peers(&self) {
-        let mut reader = self.reader.lock().await;
-        match self.read_table(&mut reader).await {
-            Err(failure) if !failure.ends_table() => {
-                self.state.send_modify(|state| state.own_error = Some(failure.for_client(false)));
-            }
-            mut read => {
-                // This node's own state may be too old to name the version that it has heard of.
-                let heard = self.newest_head();
-                let proof = reader.heads.last().filter(|(seen, _)| Some(seen.head) == heard);
-                read.iter_mut().for_each(|own| own.proof = proof.or(own.proof));
-                _ = self.take_read(read, true);
-            }
-        }
+        let in_use = self.state.borrow().snapshots_in_use();
+        reader.read_table(in_use).await
     }
 
     /// Only a node that reads the index's state itself does so. The others have it in their observation.
@@ -304,29 +262,16 @@ impl Observer {
     /// Takes in `observation`, unless it is about another table or index of this name.
     fn accept(&self, observation: Observation) -> bool {
         let same = observation.facts.identity == self.state.borrow().observation.facts.identity;
-        let own_read_at = self.source.read_at();
-        self.state.send_if_modified(|state| {
-            if !same {
-                return false;
-            }
-            state.merge(observation);
-            state.note_doubts(&self.rollbacks.lock());
-            if state.own_read_at < own_read_at {
-                (state.own_read_at, state.own_error) = (own_read_at, None);
-            }
-            let observation = &state.observation;
-            if let Some(served) = state
-                .served
-                .as_mut()
-                .filter(|served| Some(served.version.name.root) == observation.facts.root)
-            {
-                served.proved_at = served.proved_at.max(observation.proved_at());
-                served.claimed_at = observation.claimed_at;
-                (served.generation, served.heard_at) =
-                    (observation.facts.generation, observation.read_at);
-            }
-            true
-        });
+        if same {
+            self.state.send_modify(|state| {
+                state.merge(observation, &mut self.heads.lock());
+                let mut rollbacks = self.rollbacks.lock();
+                if state.observation.snapshot_id().is_some_and(|id| !rollbacks.watches(id)) {
+                    rollbacks.note(&self.index(), false, state.snapshots_in_use());
+                }
+                state.note_reads(&self.source, &rollbacks);
+            });
+        }
         same
     }
 
@@ -343,6 +288,6 @@ impl Observer {
     }
 
     fn report(&self, asked_at: Instant) -> SharedObservation {
-        self.state.borrow().observation.clone().report(asked_at, self.source.describe(asked_at))
+        self.state.borrow().observation.clone().report(asked_at, self.source.describe())
     }
 }

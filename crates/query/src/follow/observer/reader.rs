@@ -61,7 +61,7 @@ pub struct CatalogReader {
     /// How many reads in a row the catalog has refused.
     denials: u32,
     changed_at: Instant,
-    pub heads: Heads,
+    pub heads: Arc<Mutex<Heads>>,
     pub rollbacks: Arc<Mutex<Rollbacks>>,
     /// The skipped snapshots that the indexers were lately asked for, and when.
     asked_for: Vec<(i64, Instant)>,
@@ -89,7 +89,7 @@ impl CatalogReader {
             failure: None,
             denials: 0,
             changed_at: began,
-            heads: Heads::default(),
+            heads: Arc::default(),
             rollbacks: Arc::default(),
             asked_for: Vec::new(),
         };
@@ -124,13 +124,8 @@ impl CatalogReader {
         self.failure.clone().filter(|_| self.tried_at >= since)
     }
 
-    /// It also looks for a rollback of the newest version that this node has `heard` of, and of the
-    /// `served` snapshot.
-    pub async fn read_table(
-        &mut self,
-        heard: Option<Indexed>,
-        served: Option<i64>,
-    ) -> Result<Observation> {
+    /// It also looks for a rollback of the snapshots that are `in_use`.
+    pub async fn read_table(&mut self, in_use: Vec<i64>) -> Result<Observation> {
         let spacing = if self.tried_at > self.table_read_at { RETRY_SPACING } else { READ_SPACING };
         sleep_until(self.tried_at.max(self.table_read_at) + spacing).await;
         let began = Instant::now();
@@ -153,9 +148,7 @@ impl CatalogReader {
             self.changed_at = began;
         }
         self.table_read_at = began;
-        self.heads.note_commit(heard.and_then(|it| it.sequence_number).unwrap_or_default());
-        let in_use = [served, heard.and_then(|it| it.head.snapshot_id)];
-        self.rollbacks.lock().note(&self.follower.latest(), false, in_use.into_iter().flatten());
+        self.rollbacks.lock().note(&self.follower.latest(), false, in_use);
         Ok(self.observation())
     }
 
@@ -197,35 +190,31 @@ impl CatalogReader {
             has_changed,
             current.and_then(|entry| entry.snapshot_id),
         );
+        let sequence_number = current.and_then(|it| index.sequence_number_of(it.snapshot_id?));
         let Index { table, registration, state, .. } = index;
         let metadata = &table.metadata;
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
-        let lineage = [&*table.metadata_location].into_iter().chain(earlier);
         // Some catalogs spell a file's folder in two ways.
-        let names = lineage.map(|file| file.rsplit('/').next());
-        self.source.note_own_read(names.map(ObjectId::derived), self.table_read_at);
-        if metadata.last_sequence_number() < last_sequence_number {
-            self.source.note_loss();
-        }
+        let id_of = |file: &str| ObjectId::derived(file.rsplit('/').next());
+        let metadata_file = id_of(&table.metadata_location);
+        let lineage = [metadata_file].into_iter().chain(earlier.map(id_of));
+        self.source.note_own_read(lineage, self.table_read_at);
         let head = Head {
             snapshot_id: metadata.current_snapshot_id(),
             schema_id: metadata.current_schema_id(),
             columns: ColumnsDigest::current(&table),
         };
-        self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
-        let indexed = current.map(|entry| {
-            let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
-            Indexed {
-                head: Head {
-                    snapshot_id: entry.snapshot_id,
-                    schema_id: entry.schema_id,
-                    columns: entry.columns.or(head.columns),
-                },
-                sequence_number: snapshot.map(|snapshot| snapshot.sequence_number()),
-            }
+        let sighting = Sighting { head, last_sequence_number, metadata_file };
+        self.heads.lock().note(sighting, self.table_read_at);
+        let indexed = current.map(|entry| Indexed {
+            head: Head {
+                snapshot_id: entry.snapshot_id,
+                schema_id: entry.schema_id,
+                columns: entry.columns.or(head.columns),
+            },
+            sequence_number,
         });
-        let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
-        proof.into_iter().for_each(|(_, at)| self.heads.forget_before(at));
+        let proof = indexed.and_then(|indexed| self.heads.lock().proof(indexed));
         let parent =
             |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
         let name_of = |snapshot: &SnapshotRef| {
@@ -250,7 +239,7 @@ impl CatalogReader {
         let ids_in = |place| self.rollbacks.lock().ids_in(&[place]);
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &registration.location)),
-            metadata_file: ObjectId::derived(&table.metadata_location),
+            metadata_file,
             last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
             root: current.map(|entry| entry.root),

@@ -58,14 +58,23 @@ impl Observer {
             let (resolution, report) =
                 peers.call::<(_, SharedObservation)>(node, &call).await.or(Err(None))?;
             // The peer's address may have just come to lead to another catalog, where a name or a time
-            // stands for another snapshot. This node reads only now, so that a stalled catalog is spared.
-            let is_by_id = !matches!(wanted, WantedSnapshot::Ref(_) | WantedSnapshot::AsOf(_));
-            if !is_by_id {
+            // stands for another snapshot, and which has snapshots that ours has lost. This node reads
+            // only now, so that a stalled catalog is spared.
+            let needs_own_read = || match (wanted, &resolution) {
+                (WantedSnapshot::Ref(_) | WantedSnapshot::AsOf(_), _) => true,
+                (WantedSnapshot::Exact(id), Resolution::Root(_)) => {
+                    self.index().table.metadata.snapshot_by_id(*id).is_none()
+                }
+                _ => false,
+            };
+            if needs_own_read() {
                 self.read_since(asked_at).await.map_err(Some)?;
             }
-            let observation = match self.source.trust_in(&report.source, sent_at) {
-                Trust::Until(at) if is_by_id || self.source.is_level_with(&report.source) => {
-                    report.observation(sent_at, at).ok_or(None)?
+            let observation = match self.source.trust_in(&report.source) {
+                Trust::Believed
+                    if !needs_own_read() || self.source.is_level_with(&report.source) =>
+                {
+                    report.observation(sent_at, &self.source).ok_or(None)?
                 }
                 _ => return own.clone().await.map_err(Some),
             };

@@ -95,10 +95,10 @@ impl Observer {
         };
         let is_news = report.is_news_to(&self.state.borrow().observation);
         self.stand_in.lock().take(stand_in);
-        let trust = self.source.trust_in(&report.source, sent_at);
+        let trust = self.source.trust_in(&report.source);
         self.stand_in.lock().is_on_its_own = trust == Trust::None;
         let believed = match trust {
-            Trust::Until(at) => report.observation(sent_at, at),
+            Trust::Believed => report.observation(sent_at, &self.source),
             Trust::Behind => None,
             Trust::None => return if is_news { Heard::Rumour } else { Heard::Echo },
         };

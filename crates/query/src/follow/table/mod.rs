@@ -1,14 +1,13 @@
 //! One indexed table on one node.
 
 mod damage;
+mod expiry;
 mod mounted;
 mod pins;
 mod serve;
 mod status;
 mod store;
 
-use std::convert::Infallible;
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ use self::mounted::MountedVersions;
 pub use self::pins::ASK_EVERY;
 use self::pins::Pins;
 use self::store::StoreProbe;
-use super::knowledge::state::{Served, TableState};
+use super::knowledge::state::TableState;
 use super::links::Links;
 use super::observer::Observer;
 use crate::failure::Result;
@@ -80,7 +79,8 @@ impl FollowedTable {
         tokio::select! {
             _ = gone => {}
             () = self.observer.watch(|| self.objects.store_health.doubt()) => {}
-            () = self.serve_newest(&self.objects.peers) => {}
+            () = self.hold_newest(&self.objects.peers) => {}
+            () = self.serve_newest() => {}
             () = self.mounted.retire(self.subscribe()) => {}
             () = self.probe.watch() => {}
             () = damage::report(&self.observer, &self.objects) => {}
@@ -108,8 +108,8 @@ impl FollowedTable {
 
     /// Whether this node is new to the table or has heard nothing of it for a while, and has not mounted `root`.
     pub fn has_missed(&self, root: ObjectRef) -> bool {
-        let is_unheard = |served: &Served| served.heard_at.elapsed() > AWAY_AFTER;
-        self.state.borrow().served.as_ref().is_none_or(is_unheard) && !self.mounted.has(root)
+        let heard_at = self.state.borrow().held().map(|(.., heard_at)| heard_at);
+        heard_at.is_none_or(|at| at.elapsed() > AWAY_AFTER) && !self.mounted.has(root)
     }
 
     /// Waits for this node to serve another version than `version`: a little, or for as long as the
@@ -124,7 +124,7 @@ impl FollowedTable {
         // An idle table may not be read for longer than that.
         let read_table = async {
             _ = self.observer.resolve(&WantedSnapshot::Ref(MAIN_BRANCH.to_owned())).await;
-            pending::<Infallible>().await
+            self.observer.check_versions_now().await
         };
         let (mut state, mut read_table) = (self.subscribe(), Box::pin(read_table));
         loop {

@@ -91,13 +91,14 @@ impl MountedVersions {
     pub(super) async fn retire(&self, mut state: watch::Receiver<TableState>) {
         while state.changed().await.is_ok() {
             let served = state.borrow().served.as_ref().map(|served| served.version.name.root);
+            let held = state.borrow().held().map(|(version, ..)| version.name.root);
             let heard_at = state.borrow().observation.read_at;
             let mut versions = self.versions.lock();
             let mut uses: Vec<Instant> = versions.values().map(|it| it.used_at).collect();
             uses.sort_unstable();
             let oldest_kept = uses.get(uses.len().saturating_sub(MOST_VERSIONS)).copied();
             versions.retain(|root, Mounting { used_at, .. }| {
-                Some(*root) == served
+                [served, held].contains(&Some(*root))
                     || (heard_at - *used_at < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
             });
             self.chosen.lock().retain(|_, Choice { root, at, .. }| {

@@ -56,8 +56,8 @@ impl FollowedTable {
         if let Some(lack) = state.lack_of_own_reads().filter(|_| state.own_error.is_some()) {
             return Some(lack);
         }
-        let served = state.served.as_ref().filter(|_| state.mount_error.is_none());
-        let heard_at = served.map_or(state.observation.read_at, |served| served.heard_at);
+        let held = state.held().filter(|_| state.mount_error.is_none());
+        let heard_at = held.map_or(state.observation.read_at, |(.., heard_at)| heard_at);
         state.cut_off_at.filter(|cut_off_at| heard_at <= *cut_off_at).map(|_| {
             let cause = "the node lost its peers and the catalog, and has not caught up";
             ErrorCode::IndexBehind.because(cause)
