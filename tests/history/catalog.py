@@ -98,7 +98,7 @@ class Catalog:
         location = f"s3://lake/tables/{NAMESPACE}/{NAME}"
         new = CreateTableRequest.model_validate(await request.json() | {"location": location})
         layout = new.table_schema, new.partition_spec, new.write_order
-        return self.swap(new_table_metadata(*layout, location, new.properties))
+        return self.swap(new_table_metadata(*layout, location, new.properties), request)
 
     async def load(self, request):
         if request.headers.get("If-None-Match") == f'"{self.location}"':
@@ -115,9 +115,9 @@ class Catalog:
             return error(409, str(conflict))
         except ValueError as invalid:
             return error(400, str(invalid))
-        return self.swap(metadata)
+        return self.swap(metadata, request)
 
-    def swap(self, metadata):
+    def swap(self, metadata, request):
         text = metadata.model_dump_json()
         self.metadata = metadata
         self.location = f"{metadata.location}/metadata/{uuid.uuid4()}.metadata.json"
@@ -125,7 +125,7 @@ class Catalog:
         file = self.store / self.location.removeprefix("s3://")
         file.parent.mkdir(parents=True, exist_ok=True)
         file.write_text(text)
-        self.log.write(self.state())
+        self.log.write(self.state() | {"by": request.match_info["client"]})
         return self.current()
 
     def current(self):

@@ -27,6 +27,7 @@ from .owed import WORTH_A_RETRY, Owed
 from .record import Timeline, read
 from .rig import SPAWN
 from .scan import Archive
+from .uncommitted import ChoicesWithoutCommits
 
 LEAST_RECALL, EXAMPLES_KEPT = 0.95, 3
 # Recall is a mean. A kind with fewer answers than this is judged as if the rest were perfect.
@@ -100,7 +101,8 @@ class Checker:
         [self.launch] = self.events["launch"]
         self.owed = Owed(self.events, self.launch["indexers"], exchanges_in(folder))
         hold_seconds = self.launch["hold_seconds"]
-        self.choices = Choices(self.timeline, self.archive, hold_seconds, self.owed.felt)
+        choices = Choices if self.launch.get("commits", True) else ChoicesWithoutCommits
+        self.choices = choices(self.timeline, self.archive, hold_seconds, self.owed.felt)
         self.purges = [
             it["at"] for it in self.events["change"] if it["kind"] == "compact_and_expire"
         ]

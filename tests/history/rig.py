@@ -43,13 +43,14 @@ class Rig(ExitStack):
         caches=None,
         segment_rows=800,
         rows=LIVE_ROWS,
+        commits=True,
     ):
         """Returns once every node serves the table. `caches` gives nodes their (memory, disk)."""
         self.nodes = [f"node-{node}" for node in range(nodes)]
         self.indexers = [f"indexer-{indexer}" for indexer in range(indexers)]
         self.hold_seconds, self.caches = hold_seconds, caches or {}
         sizes = {"nodes": nodes, "indexers": indexers, "hold_seconds": hold_seconds}
-        self.events.write({"event": "launch"} | sizes)
+        self.events.write({"event": "launch", "commits": commits} | sizes)
         ports = [free_ports() for _ in range(2 * nodes + 2)]
         self.network = network.Network(SPAWN, ports[:nodes], ports[nodes:-2])
         self.urls = [f"http://127.0.0.1:{port}" for port in ports[:nodes]]
@@ -60,9 +61,13 @@ class Rig(ExitStack):
             self.spawn(network.serve, self.network, node)
         eventually(lambda: requests.get(f"{self.catalog_url}/writer/v1/config"))
         self.lake = self.enter_context(Lake(self.folder, catalog_uri=f"{self.catalog_url}/writer"))
+        self.lake.commits = commits
         self.writer = Writer(self.lake, seed, rows)
-        self.lake.lakepin("index", "create", TABLE, *INDEX, f"--max-segment-rows={segment_rows}")
-        for name in self.indexers if self.lake.commits else []:
+        flags = [f"--max-segment-rows={segment_rows}"]
+        if not commits:
+            flags.append(f"--catalog={self.catalog_url}/operator")
+        self.lake.lakepin("index", "create", TABLE, *INDEX, *flags)
+        for name in self.indexers:
             self.lake.bind_address(TABLE, f"{self.catalog_url}/{name}")
         for name in ["store", *self.indexers, *self.nodes]:
             self.set_clock(name, 0)

@@ -30,6 +30,10 @@ class Settings:
     hold_seconds: int = 15
     # What the writer's expiry spares. With 0 it also follows each compaction at once.
     retained_seconds: int = RETAINED_SECONDS
+    # With 0 lakepin has no consent to commit, and so sets no tags.
+    commits: int = 1
+    # The writer's expiry also spares the snapshots that were the head within this time.
+    spared_seconds: int = 0
     # Vector searches go through the directory of cells from 100,000 on.
     rows: int = LIVE_ROWS
     # With 1, only nodes have faults, and the run ends once clean-up has deleted files. That takes
@@ -46,8 +50,9 @@ def record(folder, settings):
         caches = {0: ("2MiB", "1MiB")}
         processes = settings.nodes, settings.indexers, settings.hold_seconds, caches
         segment_rows = max(settings.rows // SEGMENTS, LEAST_SEGMENT_ROWS)
-        rig.launch(settings.seed, *processes, segment_rows, settings.rows)
+        rig.launch(settings.seed, *processes, segment_rows, settings.rows, bool(settings.commits))
         rig.writer.retained_seconds = settings.retained_seconds
+        rig.writer.spared_seconds = settings.spared_seconds
         extent = settings.seconds, settings.faults, bool(settings.until_clean_up)
         plan = faults.schedule(rig, settings.seed, *extent, settings.first_long_fault)
         with ThreadPoolExecutor(len(plan) + 1) as threads:

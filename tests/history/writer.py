@@ -3,6 +3,7 @@
 import os
 import random
 import time
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -46,7 +47,7 @@ class Writer:
 
     def __init__(self, lake, seed, rows=LIVE_ROWS):
         self.rows, self.file_rows = rows, max(FILE_ROWS, rows // 100)
-        self.retained_seconds = RETAINED_SECONDS
+        self.retained_seconds, self.spared_seconds, self.heads = RETAINED_SECONDS, 0, []
         self.folder, self.archive = lake.folder, lake.folder / "archive"
         self.archive.mkdir()
         self.log = Log(self.folder, "files")
@@ -148,6 +149,8 @@ class Writer:
         seconds = self.retained_seconds if retained_seconds is None else retained_seconds
         oldest_ms = (time.time() - seconds) * 1000
         old = {s.snapshot_id for s in metadata.snapshots if s.timestamp_ms < oldest_ms} - tagged
+        spared_from = time.monotonic() - self.spared_seconds
+        old -= {head for (head, _), (_, until) in pairwise(self.heads) if until > spared_from}
         if old:
             self.table.maintenance.expire_snapshots().by_ids(list(old)).commit()
             unused = set().union(*map(self.uses.pop, old)).difference(*self.uses.values())
@@ -173,6 +176,7 @@ class Writer:
 
     def publish(self):
         """Tells the clients what there is to ask for, and lists the head as a reader would."""
+        self.heads.append((int(self.head), time.monotonic()))
         self.moved_at_ms.append(self.table.metadata.snapshot_log[-1].timestamp_ms)
         view = {
             "snapshots": self.committed[-100:],

@@ -17,9 +17,15 @@ pub enum Error {
     /// The same, because of one column.
     #[error("{}", .0.message)]
     Mistyped(Misfit),
-    /// The store or the catalog failed, or a file is gone. It may pass by itself.
+    /// The store or the catalog failed. It may pass by itself.
     #[error("{0}")]
     Unavailable(String),
+    /// A file is gone. A later snapshot may not need it.
+    #[error("{0}")]
+    Missing(String),
+    /// The same, and the snapshot that was being indexed has expired, so no indexer is at fault.
+    #[error("an expiry has removed files of a snapshot before it was indexed: {0}")]
+    Expired(String),
     /// This machine's temporary folder failed, so another indexer may do better.
     #[error("{0}")]
     Scratch(String),
@@ -63,6 +69,7 @@ impl From<LakeError> for Error {
             LakeError::Unreadable(_) | LakeError::Restricted(_) | LakeError::Config(_) => {
                 Self::Refused(error.to_string())
             }
+            LakeError::Missing(_) => Self::Missing(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }
@@ -77,6 +84,7 @@ impl From<PagesError> for Error {
             PagesError::Corrupt { .. } | PagesError::Mistyped { .. } | PagesError::Invalid(_) => {
                 Self::Refused(error.to_string())
             }
+            PagesError::NotFound { .. } => Self::Missing(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }

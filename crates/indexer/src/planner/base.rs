@@ -11,12 +11,12 @@ use super::load::VersionLoader;
 use super::reuse::can_reuse;
 use super::version::PlannedVersion;
 use super::way::Way;
-use crate::Result;
 use crate::machine::Machine;
 use crate::plan::history::lineage;
 use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
 use crate::work::TaskBatch;
+use crate::{Error, Result};
 
 /// What a transition starts from.
 #[derive(Clone)]
@@ -126,4 +126,18 @@ impl<'a> VersionTarget<'a> {
 pub async fn manifests(table: &Table, snapshot: Option<&SnapshotRef>) -> Result<Vec<Manifest>> {
     let Some(snapshot) = snapshot else { return Ok(Vec::new()) };
     Ok(table.manifests(snapshot.snapshot_id()).await?)
+}
+
+/// The `outcome` of work on a snapshot, which blames an expiry if that explains a missing file.
+pub async fn blaming_expiry<T>(
+    site: &Site,
+    snapshot_id: Option<i64>,
+    outcome: Result<T>,
+) -> Result<T> {
+    let (Err(Error::Missing(cause)), Some(id)) = (&outcome, snapshot_id) else { return outcome };
+    let cause = cause.clone();
+    match Box::pin(site.refresh()).await?.table.metadata.snapshot_by_id(id) {
+        Some(_) => Err(Error::Missing(cause)),
+        None => Err(Error::Expired(cause)),
+    }
 }

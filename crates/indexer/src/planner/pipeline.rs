@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use lakepin_lake::{Inventory, Manifest, Table};
@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::base::{Base, manifests};
+use super::base::{Base, blaming_expiry, manifests};
 use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
 use super::herald::Herald;
@@ -34,7 +34,6 @@ use super::tidier::Tidier;
 use super::transition::Prepared;
 use super::version::{PlannedVersion, Sealed};
 use super::way::{Leap, Way};
-use crate::Result;
 use crate::demand::Urgency;
 use crate::machine::Machine;
 use crate::plan::contents::Contents;
@@ -42,6 +41,7 @@ use crate::plan::roster::Roster;
 use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::work::TaskBatch;
+use crate::{Error, Result};
 
 /// The room for transitions that are not applied yet. While there is none, snapshots pile up, and
 /// the next transition covers them all.
@@ -54,6 +54,9 @@ const SLOW_TRANSITION_SLOTS: u32 = 8;
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 /// Each run or level takes a version to publish, so a busy table's new segments are gathered for this long.
 const ROUND_PAUSE: Duration = Duration::from_secs(3);
+
+/// A head whose manifests an expiry has removed is passed over, but only so many in a row.
+const MOST_EXPIRED_HEADS: u32 = 8;
 
 /// What a pipeline builds, and for whom.
 pub struct Pipeline {
@@ -116,7 +119,7 @@ impl Pipeline {
         queue: UnboundedSender<Queued>,
     ) -> Result<End> {
         let room = Arc::new(Semaphore::new(QUEUE_SLOTS as usize));
-        let mut tables = self.loader.site().table.subscribe();
+        let (mut tables, mut expired_heads) = (self.loader.site().table.subscribe(), 0);
         let (mut inventory, mut applied) = (latest.borrow().inventory.clone(), latest.subscribe());
         loop {
             _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_TRANSITION_SLOTS)).await;
@@ -133,9 +136,19 @@ impl Pipeline {
             let passed_ids = passed.iter().map(|snapshot| snapshot.snapshot_id()).collect_vec();
             let machine = &self.loader.site().machine;
             for (Stop { snapshot, was_head }, manifests) in
-                list_all(&table, stops, &inventory, machine).await?
+                list_all(&table, stops, &inventory, machine).await
             {
-                let mut way = Way::between(&inventory, &table, &manifests, machine).await?;
+                let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
+                let way = async { Way::between(&inventory, &table, &manifests?, machine).await };
+                let mut way = match blaming_expiry(self.loader.site(), snapshot_id, way.await).await
+                {
+                    Err(Error::Expired(_)) if expired_heads < MOST_EXPIRED_HEADS => {
+                        expired_heads += u32::from(was_head);
+                        continue;
+                    }
+                    way => way?,
+                };
+                expired_heads = 0;
                 if way.rows_to_read() > FRESH_TASK_ROWS {
                     let built = versions_of(self.loader.site(), &passed_ids).await?;
                     // A new pipeline starts from the version that was built on a branch.
@@ -152,7 +165,6 @@ impl Pipeline {
                     continue;
                 }
                 let _room = room.clone().try_acquire_many_owned(needed).ok();
-                let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let recent = latest.borrow().clone();
                 let tasks = self.loader.dispatcher.tasks(
@@ -333,14 +345,15 @@ async fn list_all(
     stops: Vec<Stop>,
     known: &Inventory,
     machine: &Machine,
-) -> Result<Vec<(Stop, Vec<Manifest>)>> {
+) -> Vec<(Stop, Result<Vec<Manifest>>)> {
     let lists = stops.iter().map(|stop| manifests(table, stop.snapshot.as_ref()));
-    let lists = try_join_all(lists.collect_vec()).await?;
+    let lists = join_all(lists.collect_vec()).await;
     if lists.len() > 1 {
-        let new = lists.iter().flat_map(|list| known.lacking(list)).unique().collect_vec();
+        let new =
+            lists.iter().flatten().flat_map(|list| known.lacking(list)).unique().collect_vec();
         if Manifest::files_in(new.iter().copied()) <= machine.files_at_once() {
-            table.entries(&new).await?;
+            let _fails_again_for_its_stop = table.entries(&new).await;
         }
     }
-    Ok(stops.into_iter().zip(lists).collect())
+    stops.into_iter().zip(lists).collect()
 }

@@ -8,10 +8,10 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 use lakepin_version::{Definition, Index, IndexerError, Publisher, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Backoff;
-use super::base::{Base, VersionTarget};
+use super::base::{Base, VersionTarget, blaming_expiry};
 use super::herald::Herald;
 use super::left_out::LeftOut;
 use super::load::{VersionLoader, sound_header};
@@ -54,7 +54,7 @@ impl HeadFollower<'_> {
         let served = || site.state().current;
         let (mut backoff, mut handover) = (Backoff::default(), None);
         let (mut is_first_try, mut failing_since) = (true, None);
-        let mut left_out = LeftOut::default();
+        let (mut left_out, mut expiries) = (LeftOut::default(), 0);
         loop {
             let resumes = std::mem::take(&mut is_first_try);
             let (before, mut damaged) = (served(), site.damaged.subscribe());
@@ -67,7 +67,7 @@ impl HeadFollower<'_> {
                 }
             };
             if result.is_ok() || served() != before {
-                (backoff, failing_since) = (Backoff::default(), None);
+                (backoff, failing_since, expiries) = (Backoff::default(), None, 0);
             }
             let Err(error) = result else {
                 left_out = LeftOut::default();
@@ -79,9 +79,23 @@ impl HeadFollower<'_> {
             {
                 continue;
             }
-            let steps_down = matches!(error, Error::Unavailable(_) | Error::Scratch(_))
-                && (failing_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_FAILING
-                    || backoff.failures >= MOST_FAILURES);
+            if let Error::Expired(_) = error {
+                tracing::info!(reason = %error, "planning again");
+                // The next head may last longer, and a pause would only let it grow old too.
+                expiries += 1;
+                if expiries == MOST_FAILURES {
+                    let index = site.index();
+                    let error = Error::Refused(index.with_expiry_remedies(&error));
+                    record(self.publisher, index.definition().id, &error).await;
+                }
+                sleep(Backoff::FIRST_PAUSE).await;
+                continue;
+            }
+            let steps_down =
+                matches!(error, Error::Unavailable(_) | Error::Missing(_) | Error::Scratch(_))
+                    && (failing_since.get_or_insert_with(Instant::now).elapsed()
+                        >= LONGEST_FAILING
+                        || backoff.failures >= MOST_FAILURES);
             if let Error::Outdated(reason) = &error {
                 tracing::info!(reason, "planning again");
             } else {
@@ -124,7 +138,8 @@ impl HeadFollower<'_> {
                 .await
         };
         // What was built before an error is still published.
-        let build = async { Ok(build.await) };
+        let head = index.table.metadata.current_snapshot_id();
+        let build = async { Ok(blaming_expiry(site, head, build.await).await) };
         let releaser = Releaser { site, publisher: self.publisher, herald: &herald };
         let publish = releaser.run(&index, sealed, &mut self.older);
         tokio::select! {

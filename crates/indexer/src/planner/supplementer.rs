@@ -357,7 +357,9 @@ async fn gather<T>(
         match outcome.map(&mut keep) {
             Ok(true) => {}
             Ok(false) => return Ok(()),
-            Err(error @ (Error::Unavailable(_) | Error::Outdated(_))) => failure = Err(error),
+            Err(error @ (Error::Unavailable(_) | Error::Missing(_) | Error::Outdated(_))) => {
+                failure = Err(error)
+            }
             Err(error) => return Err(error),
         }
     }

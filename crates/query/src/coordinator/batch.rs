@@ -148,8 +148,9 @@ impl Node {
             };
             version.check_confines(deadline).await.map(|()| (version, staleness, as_written))
         };
-        let (version, staleness, as_written) =
-            pinned.await.map_err(|failure| failure.for_client(is_named))?;
+        let (version, staleness, as_written) = pinned.await.map_err(|it| {
+            table.refusal(it, resume.as_ref().and_then(|it| it.snapshot_id), is_named)
+        })?;
         if resume.is_some() {
             table.pins.note_page(&version);
         } else if is_named {
@@ -416,13 +417,14 @@ impl QueryBatch {
             query.subqueried.sides.iter().for_each(|side| self.sides.lock().replace(side));
             let is_alike = origin.root == self.version.name.root && query.as_written == as_written;
             (query.shared, query.dispatch.rules.has_origin) = (shared.filter(|_| is_alike), true);
+            let ended = |failure| self.table.refusal(failure, version.snapshot_id(), true);
             let successor = match query.answer().await {
                 Err(Failure::IndexLost(lost)) => {
                     Box::pin(origin.successor(node, &self.table, &lost, deadline)).await
                 }
-                answer => break answer.map_err(|failure| failure.for_client(true))?,
+                answer => break answer.map_err(ended)?,
             };
-            *self.latest.lock() = successor.map_err(|failure| failure.for_client(true))?;
+            *self.latest.lock() = successor.map_err(ended)?;
         };
         if shared.is_some() && !answer.body.skipped.is_empty() {
             return Err(ErrorCode::Overloaded.because("it may be whole without company"));

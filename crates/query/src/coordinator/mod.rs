@@ -192,11 +192,12 @@ impl Node {
                 Ok(Err(failure)) => Err(failure),
                 Err(_) => return Err(late()),
             };
-            let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(for_client) };
+            let ended = |failure| table.refusal(failure, last.snapshot_id, true);
+            let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(ended) };
             let successor = Box::pin(last.successor(self, table, &lost, deadline)).await;
-            origin = Some(successor.map_err(for_client)?.1);
+            origin = Some(successor.map_err(ended)?.1);
         }
-        let (mut lost, mut kept) = (None, KeptNames::default());
+        let (mut lost, mut kept, mut set_back) = (None, KeptNames::default(), None);
         loop {
             let pinned =
                 kept.pin_after(self, table, request.snapshot.clone(), freshness, lost, deadline);
@@ -208,15 +209,29 @@ impl Node {
                 {
                     kept = KeptNames::of(request.reading.as_ref());
                 }
-                Err(Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_))
-                    if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
+                Err(
+                    gone @ (Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_)),
+                ) if !names_snapshot && table.moves_on_from(&version, deadline).await => {
+                    set_back = Some(table.refusal(gone, version.snapshot_id(), false));
+                }
+                Err(failure)
+                    if failure.is_late()
+                        && let Some(QueryError { message, .. }) = set_back =>
+                {
+                    let cause = format!(
+                        "{}, since the query had to start again: {message}",
+                        late().message
+                    );
+                    return Err(ErrorCode::DeadlineExceeded.because(cause));
+                }
                 Err(Failure::IndexLost(_)) if names_snapshot && lost != Some(version.name.root) => {
                     lost = Some(version.name.root);
                 }
                 outcome => {
                     // No pin keeps the files of a stale snapshot.
                     let may_expire = names_snapshot || staleness.ms().is_some();
-                    let (encoded, has_cursor) = outcome.map_err(|it| it.for_client(may_expire))?;
+                    let (encoded, has_cursor) = outcome
+                        .map_err(|it| table.refusal(it, version.snapshot_id(), may_expire))?;
                     if names_snapshot && has_cursor {
                         Box::pin(table.pins.await_pin(&version, deadline)).await?;
                     }

@@ -32,7 +32,7 @@ type Signature = [u8; TAG_BYTES];
 
 #[derive(Serialize, Deserialize)]
 pub struct Resume {
-    snapshot_id: Option<i64>,
+    pub snapshot_id: Option<i64>,
     /// The first version, which outlasts its snapshot's expiry by the hold.
     root: ObjectRef,
     /// Vouches for the root. All else could be asked for by any request.

@@ -361,7 +361,12 @@ impl SideOrigin {
                 let own = Origin::new(&newest, false, None);
                 (newest, own)
             }
-            false => self.version.successor(node, table, lost, deadline).await?,
+            false => match self.version.successor(node, table, lost, deadline).await {
+                Err(gone) if gone.is_absence() => {
+                    return Err(table.refusal(gone, self.version.snapshot_id, true).into());
+                }
+                successor => successor?,
+            },
         };
         Ok((version, Self { version: own, is_empty: self.has_no_rows(), ..self.clone() }))
     }

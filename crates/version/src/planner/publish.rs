@@ -21,9 +21,10 @@ use crate::planner::record::Recorder;
 use crate::rules::lineage::Lineage;
 use crate::storage::store::in_parallel;
 use crate::stored::entry::VersionEntry;
+use crate::stored::history::SnapshotLink;
 use crate::stored::log::StoredChunk;
 use crate::stored::log::versions::Versions;
-use crate::stored::root::Root;
+use crate::stored::root::{Root, SnapshotInfo};
 use crate::stored::state::{IndexState, IndexerError};
 use crate::stored::tag_notes::TagNote;
 use crate::times::Timing;
@@ -80,7 +81,7 @@ impl Publisher {
     /// Whether `root` could become the current version now, without waiting for tags.
     pub fn may_serve(&self, root: &Root) -> bool {
         let index = self.follower.latest();
-        root.snapshot_id().is_none_or(|id| index.table.metadata.snapshot_by_id(id).is_some())
+        !self.recorder.is_too_late_for(&index, root.snapshot_id())
             && !self.recorder.holds_up(&index, root.snapshot_id())
     }
 
@@ -127,9 +128,12 @@ impl Publisher {
             }
             let unseen = unseen_heads(&table.metadata, &log);
             record_ancestry(&mut log, &mut next.log, table, &before).await?;
-            if let Some(entry) = current {
+            if let Some((entry, root)) = current.zip(publication.current) {
                 let lineage = Lineage { table: &table.metadata, log: &log };
-                check_succession(&base, publication.replaces, entry, lineage)?;
+                check_succession(&base, publication.replaces, root, lineage)?;
+                if self.recorder.is_too_late_for(&base, entry.snapshot_id) {
+                    return Err(Error::Outdated("its snapshot expired"));
+                }
                 make_current(&base, &mut next, entry);
             }
             let moment = Moment::Publishing(publication.current, &unseen);
@@ -290,7 +294,7 @@ fn shortened(error: IndexerError) -> IndexerError {
 fn check_succession(
     base: &Index,
     replaces: Option<ObjectRef>,
-    next: VersionEntry,
+    next: &Root,
     lineage: Lineage<'_>,
 ) -> Result<()> {
     let state = &base.state;
@@ -302,12 +306,19 @@ fn check_succession(
     }
     // From the head back to the new snapshot, which is seldom far.
     let main = lineage.line(lineage.table.current_snapshot_id()).map(Some).chain([None]);
-    let mut later = main.take_while_inclusive(|id| *id != next.snapshot_id).collect_vec();
-    if later.pop() != Some(next.snapshot_id) {
+    let mut later = main.take_while_inclusive(|id| *id != next.snapshot_id()).collect_vec();
+    // An indexer has read it as the head. Where expiry has erased all trace of that, nodes go by their own reads.
+    let is_behind_a_cut = |snapshot: SnapshotInfo| {
+        let oldest = later.iter().rev().find_map(|id| lineage.link((*id)?));
+        let is_later = |it: &SnapshotLink| {
+            it.sequence_number > snapshot.sequence_number || it.sequence_number == 0
+        };
+        lineage.table.snapshot_by_id(snapshot.id).is_none()
+            && oldest.is_some_and(|it| lineage.is_cut(&it) && is_later(&it))
+    };
+    let is_cut_off = next.snapshot.is_some_and(is_behind_a_cut);
+    if later.pop() != Some(next.snapshot_id()) && !is_cut_off {
         return Err(Error::Outdated("its snapshot is not on main"));
-    }
-    if next.snapshot_id.is_some_and(|id| lineage.table.snapshot_by_id(id).is_none()) {
-        return Err(Error::Outdated("its snapshot expired"));
     }
     if state.current.is_some_and(|current| later.contains(&current.snapshot_id)) {
         return Err(Error::Outdated("the current version is of a later snapshot"));

@@ -170,6 +170,13 @@ impl Recorder {
         books.waits_for_tags(index) && !books.pins.allow(index, next)
     }
 
+    /// Whether that snapshot needs tags, and has expired. Where versions get none, one that has expired is
+    /// as safe to serve as one that is about to.
+    pub fn is_too_late_for(&self, index: &Index, next: Option<i64>) -> bool {
+        next.is_some_and(|id| index.table.metadata.snapshot_by_id(id).is_none())
+            && self.books.lock().waits_for_tags(index)
+    }
+
     /// Whether such a version has the tags that it needs, and they are [settled](Catalog::settled).
     pub async fn has_settled_tags(&self, next: Option<i64>) -> Result<bool> {
         let index = self.follower.latest();

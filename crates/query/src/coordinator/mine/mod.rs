@@ -180,11 +180,12 @@ impl MiningJob {
         origin: Origin,
     ) -> std::result::Result<(), QueryError> {
         let work = async {
+            let snapshot_id = version.snapshot_id();
             let outcome = Box::pin(self.on_any_version(version, origin)).await;
             // No pin keeps the files of a stale snapshot.
             let may_expire =
                 names_one_snapshot(&self.search.snapshot) || self.staleness.ms().is_some();
-            outcome.map_err(|failure| failure.for_client(may_expire))
+            outcome.map_err(|failure| self.table.refusal(failure, snapshot_id, may_expire))
         };
         let outcome = tokio::select! {
             biased;
