@@ -184,6 +184,8 @@ def test_verify_passes_a_sound_index_and_names_a_damaged_one(lake):
         "at a new or changed row",
         "between rows",
         "filtered",
+        "along the axes on which rows move least",
+        "at a rare sort of row, among the others",
         "a row minus its surroundings",
         "a row minus a nearby row",
         "an outlying row minus its surroundings",

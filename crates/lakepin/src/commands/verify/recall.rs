@@ -87,7 +87,7 @@ pub async fn measure(
             metric: column.metric,
         });
         let examples = survey::examples(&rows, queries, seed).await?;
-        let mut probes = probes::probes(examples, &labels)?;
+        let mut probes = probes::probes(examples, &labels, queries, seed)?;
         probes.extend(at_new_rows(version, column.field, &rows.projection, queries, seed).await?);
         let probes: Arc<[ProbeQuery]> = probes.into();
         let searches = stream::iter(probes.iter())

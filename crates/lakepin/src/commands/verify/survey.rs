@@ -22,6 +22,8 @@ const STEP_ROWS: usize = 30;
 const ROWS_PER_OUTLIER: usize = 1000;
 /// But they are drawn from no more than this many times the number that is needed.
 const MAX_OUTLIER_CHOICE: usize = 20;
+/// So many times the needed ordinary rows are drawn, so that rare values of a label occur too.
+const ORDINARY_CHOICE: usize = 20;
 
 /// A row, and what lies around it. Under cosine all vectors have length 1.
 pub struct Example {
@@ -41,7 +43,7 @@ pub struct Examples {
     pub outlying: Vec<Example>,
 }
 
-/// Up to `count` examples of both sorts.
+/// Up to `count` outlying examples, and enough ordinary ones to choose as many from.
 pub async fn examples(rows: &Arc<LiveRows>, count: usize, seed: u64) -> anyhow::Result<Examples> {
     let start = |file: &str| {
         let mut hasher = DefaultHasher::new();
@@ -52,7 +54,7 @@ pub async fn examples(rows: &Arc<LiveRows>, count: usize, seed: u64) -> anyhow::
             rows: 0,
             open: Vec::new(),
             runs: VecDeque::new(),
-            ordinary: Highest { limit: count, kept: Vec::new() },
+            ordinary: Highest { limit: count * ORDINARY_CHOICE, kept: Vec::new() },
             outlying: Highest { limit: count * MAX_OUTLIER_CHOICE, kept: Vec::new() },
         }
     };
