@@ -174,3 +174,32 @@ def test_frames_of_a_far_camera_do_not_make_weak_hits_strong(lake, service):
 
     examples = rng.choice(np.flatnonzero(~is_far & (pool < 2)), 40).tolist()
     assert ExactSearch(values).mean_recall(service, table, map(in_other_episodes, examples)) >= 0.95
+
+
+def joint_states(rng, rows, tasks, width):
+    task = rng.integers(0, tasks, rows // 40)
+    walks = 0.06 * rng.standard_normal((len(task), 40, width), np.float32).cumsum(axis=1)
+    walks += 0.6 * rng.standard_normal((len(task), 1, width), np.float32)
+    return (rng.standard_normal((tasks, 1, width), np.float32)[task] + walks).reshape(rows, width)
+
+
+@pytest.mark.parametrize(
+    ("width", "left_width", "left_rows", "resting_rows"),
+    [(64, 32, 20_000, 40_000), (40, 16, 0, 60_000)],
+)
+def test_tight_cells_behind_wide_ones_that_do_not_vary_along_the_query(
+    lake, service, width, left_width, left_rows, resting_rows
+):
+    """W226. Left arms, right arms and a two-armed robot at rest share one layout of joints."""
+    rng = np.random.default_rng(1)
+    left, right = joint_states(rng, 20_000, 50, width), joint_states(rng, 160_000, 300, width)
+    pose = rng.standard_normal(width, np.float32)
+    left += 0.1 * pose
+    left[:, left_width:] = right[:, :left_width] = 0
+    parts = [left[:left_rows], right, pose + 0.05 * joint_states(rng, resting_rows, 300, width)]
+    values, robot = np.vstack(parts), np.repeat([0, 1, 2], [len(part) for part in parts])
+    table = indexed(lake, service, f"arms_{width}", values, robot=robot)
+    eventually(lambda: service.status(table)["uncovered_segments"] == 0)
+    request = {"filter": "robot <> 0"}
+    asks = [Ask(query, matches=robot != 0, request=request) for query in rng.choice(left, 60)]
+    assert ExactSearch(values).mean_recall(service, table, asks) >= 0.95

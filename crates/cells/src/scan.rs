@@ -165,13 +165,22 @@ impl<'a> ShardScan<'a> {
         Some(self.goal.cut()? + self.sieve.cosine * self.goal.radius)
     }
 
-    /// The rows that a search has found know better than any guess how far the last hit may lie.
+    /// The key of the last hit is hardly greater than this. The rows that a search has found know better than any guess.
+    fn reach(&self) -> f32 {
+        let CellSearch { request, inquiry, .. } = self.search;
+        if inquiry.is_first {
+            let lead = inquiry.rule.reach_lead * self.goal.deviation();
+            return self.unhoped_cut().map_or(f32::MAX, |cut| cut + lead);
+        }
+        let known = request.keys()(request.ceiling) - self.ranking.origin;
+        ((known / self.stripe.tree.space.unit) as f32).next_up().min(f32::MAX)
+    }
+
+    /// Follows a change of the goal.
     pub fn move_cut(&mut self) {
-        let (request, unit) = (&self.search.request, self.stripe.tree.space.unit);
-        let known = ((request.keys()(request.ceiling) - self.ranking.origin) / unit) as f32;
-        let guessed = self.unhoped_cut().map_or(f32::MAX, |cut| cut + self.goal.deviation());
-        self.sieve.cut =
-            if self.search.inquiry.is_first { guessed } else { known.next_up().min(f32::MAX) };
+        self.sieve.reach = self.reach();
+        self.sieve.lean = self.search.inquiry.rule.sure_lean * self.sieve.cosine * self.goal.radius;
+        self.sieve.least_limit = self.sieve.least_limit.min(self.sieve.limit);
         self.meter.lap(WorkKind::Odds, &|| (0, 0));
     }
 }

@@ -4,10 +4,11 @@
 //! The `wide` entries of the other groups are scanned too, and for an odd query their outliers.
 
 use itertools::Itertools;
-use lakepin_nearest::CellListing;
+use lakepin_nearest::{CellListing, ListedCell, floor_margin};
 
 use crate::meter::WorkKind;
 use crate::scan::ShardScan;
+use crate::sieve::Sieve;
 
 /// Codes cannot rank cells that lie nearer to the query than this share of their way to their groups. Where
 /// the tree fits, the best cells lie at least twice as far.
@@ -62,10 +63,11 @@ impl ShardScan<'_> {
     fn finish(mut self) -> CellListing {
         self.goal.prune(&mut self.sieve.found, &mut self.sieve.limit);
         self.move_cut();
-        let (mut surrounding, head_end) = (self.surrounding(), self.goal.head_end());
-        let reaching = self.sieve.reaching.iter();
-        let behind = reaching.filter(|it| it.floor <= self.sieve.cut && it.key > head_end);
-        surrounding.extend(behind.map(|it| (it.floor, it.cell)));
+        let (surrounding, head_end) = (self.surrounding(), self.goal.head_end());
+        let Sieve { reach, lean, least_limit, .. } = self.sieve;
+        let floor = |it: &ListedCell| it.plain - floor_margin(it.plain - it.key, it.error, lean);
+        let behind =
+            self.sieve.reaching.iter().filter(|it| it.key > least_limit && floor(it) <= reach);
         let (tree, matching, Self { ranking, sieve, .. }) =
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
@@ -78,8 +80,10 @@ impl ShardScan<'_> {
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,
             cells: sieve.found.iter().map(|entry| entry.listed).collect(),
+            behind: behind.copied().collect(),
             surrounding,
-            reach: sieve.cut,
+            reach,
+            lean,
             origin: ranking.origin,
             unit: tree.space.unit,
             blur: match ranking.probe.terms.is_dot {

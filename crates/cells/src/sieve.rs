@@ -1,6 +1,6 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
-use lakepin_nearest::{CandidateCell, ListedCell};
+use lakepin_nearest::{CandidateCell, ListedCell, floor_margin};
 use lakepin_segment::vector::CellId;
 
 use crate::codes::{Layer, Second};
@@ -28,11 +28,15 @@ pub struct Sieve {
     error: f32,
     /// No entry with a greater key is kept.
     pub limit: f32,
-    /// The key of the last hit is hardly greater than this.
-    pub cut: f32,
+    /// The least that it has been.
+    pub least_limit: f32,
+    /// An entry is named wherever it ranks, if its floor is within this.
+    pub reach: f32,
+    /// No floor grants a cell more lean than this.
+    pub lean: f32,
     pub scanned: usize,
     pub found: Vec<CandidateCell>,
-    /// The entries whose ordinary rows may reach the cut, whatever their keys.
+    /// The entries whose floors were within reach, whatever their keys.
     /// Tight cells rank behind wide ones, of which more is hoped.
     pub reaching: Vec<ListedCell>,
     /// The entries that wait for their first layers to be scored.
@@ -131,14 +135,16 @@ fn word_at(bitmap: &[u8], byte: usize) -> u64 {
 impl Sieve {
     pub fn new(cosine: f32, doubt: f32, error: f32) -> Self {
         let (found, reaching, pieces) = (Vec::with_capacity(2 * LOT), Vec::new(), Vec::new());
-        let [limit, cut] = [f32::MAX; 2];
+        let [limit, reach] = [f32::MAX; 2];
         let [picks, survivors] = [(); 2].map(|()| Picks::with_room_for_a_lot());
         Self {
             cosine,
             doubt,
             error,
             limit,
-            cut,
+            least_limit: limit,
+            reach,
+            lean: 0.0,
             scanned: 0,
             found,
             reaching,
@@ -184,7 +190,7 @@ impl Sieve {
         meter.lap(WorkKind::Picking, &|| (0, 0));
         meter.lap(WorkKind::First, &|| picks.lines(codes.rows));
         let doubt = self.doubt;
-        let [bound, cut] = [self.limit, self.cut].map(|key| terms.hope_at(key));
+        let [bound, cut] = [self.limit, self.reach + self.lean].map(|key| terms.hope_at(key));
         self.scanned += picks.len();
         with_lanes!(probe, |lanes| picks.score(
             lanes,
@@ -232,7 +238,7 @@ impl Sieve {
 
     /// Scores those by both layers.
     pub fn second_layers(&mut self, probe: &CodeProbe, member: &Member, meter: &mut dyn WorkMeter) {
-        let Self { survivors, found, reaching, cosine, error, limit, cut, .. } = self;
+        let Self { survivors, found, reaching, cosine, error, limit, reach, lean, .. } = self;
         let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.len());
         with_lanes!(probe, |lanes| survivors.score_both(
             lanes,
@@ -242,17 +248,19 @@ impl Sieve {
             |ScoredPicks { parents, scores, radii, factors, count, .. }, ends| {
                 let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));
                 let plains = each(|it| terms.key(terms.hope(scores[it], radii[it], 0.0)));
-                let floors = each(|it| {
+                let errors = each(|it| {
                     let margin = CODE_DEVIATIONS * *error * factors[it] * terms.arm(parents[it]);
-                    terms.key(terms.hope(scores[it], radii[it], 0.0) - margin)
+                    plains[it] - terms.key(terms.hope(scores[it], radii[it], 0.0) - margin)
                 });
-                let (kept, reach) = (lanes.at_most(keys, *limit), lanes.at_most(floors, *cut));
+                let floors =
+                    each(|it| plains[it] - floor_margin(plains[it] - keys[it], errors[it], *lean));
+                let (kept, reach) = (lanes.at_most(keys, *limit), lanes.at_most(floors, *reach));
                 for it in ones(((kept | reach) & first_lanes(count)).into()) {
                     let second = Second::of_lane(ends, it);
                     let Some(segment) = member.indexes[second.segment as usize] else { continue };
                     let cell = CellId { segment, cell: second.cell() };
-                    let listed =
-                        ListedCell { cell, key: keys[it], plain: plains[it], floor: floors[it] };
+                    let (key, plain) = (keys[it], plains[it]);
+                    let listed = ListedCell { cell, key, plain, error: errors[it] };
                     if kept >> it & 1 == 1 {
                         found.push(CandidateCell {
                             listed,

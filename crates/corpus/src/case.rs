@@ -30,6 +30,8 @@ pub const CASES: &[&str] = &[
     "clips:commits", "clips:l2:relabels", "clips:dot:commits", "fleet:streams:moved",
     "fleet:dot:streams:moved", "common-mean:commits", "common-mean:l2:commits",
     "common-mean:dot:commits", "tight-clips:shuffled:moved", "sites", "busy-scene", "tight-scene",
+    "arms", "arms:l2", "arms:dot", "arms:512", "no-left-arms", "rare-rests", "noisy-rests",
+    "restless", "padded-arms", "shaky-rests", "blocks", "blocks:l2", "gaits", "gaits:dot",
 ];
 
 /// A table's name and some options, with colons between them.

@@ -8,6 +8,7 @@ use lakepin_cells::{
     CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
 };
 use lakepin_nearest::StripeReport;
+use lakepin_segment::RowSet;
 use rayon::prelude::*;
 
 use crate::index::{CorpusIndex, CorpusSegment};
@@ -83,15 +84,20 @@ impl Directory {
         Ok(Self { tree, shards, indexes })
     }
 
-    pub fn stripes(&self) -> impl Iterator<Item = Stripe<'_>> {
+    /// Each stripe's report, as if it had only the `covered` segments.
+    pub fn answer(
+        &self,
+        reads: &Reads,
+        search: &CellSearch,
+        covered: &RowSet,
+    ) -> Result<Vec<StripeReport>> {
+        let indexes = self.indexes.iter().map(|it| it.filter(|it| covered.contains(*it)));
+        let indexes = indexes.collect_vec();
         let each = self.shards.len() / self.tree.stripes() as usize;
-        (0..).zip(self.shards.chunks(each)).map(|(number, shards)| {
-            let members = shards.iter().map(|it| Member::new(it, &self.indexes)).collect();
-            Stripe { tree: &self.tree, number, members }
-        })
-    }
-
-    pub fn answer(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<StripeReport>> {
-        self.stripes().map(|stripe| stripe.answer(reads, search)).try_collect()
+        let answer = |(number, shards): (u32, &[Shard])| {
+            let members = shards.iter().map(|it| Member::new(it, &indexes)).collect();
+            Stripe { tree: &self.tree, number, members }.answer(reads, search)
+        };
+        (0..).zip(self.shards.chunks(each)).map(answer).try_collect()
     }
 }

@@ -24,7 +24,7 @@ const LARGE_TABLE_ROWS: u64 = 100_000_000;
 #[derive(Clone, clap::Args)]
 pub struct Ways {
     /// Who ranks the cells. Each that is named is measured
-    #[arg(long, value_delimiter = ',', default_value = "directory")]
+    #[arg(long, value_delimiter = ',', default_value = "directory,cheapest,segments,mixed")]
     ranker: Vec<Ranker>,
     /// Changes to the usual rule, such as `aim=0.5,first_cells=64`. Each that is given is measured
     #[arg(long, value_parser = changed_rule, default_value = "")]
@@ -49,8 +49,10 @@ enum Ranker {
     Directory,
     /// As before the directory covers them
     Segments,
-    /// As a node chooses for a table of this size
+    /// As a node chooses for a table of this size. Few segments rank their own cells, and use the directory's marks
     Cheapest,
+    /// As on a large table of which the directory lacks every third segment
+    Mixed,
 }
 
 /// One way to search.
@@ -82,17 +84,18 @@ pub fn search(
     prepared: &Prepared,
     way: &SearchWay,
 ) -> Result<(Vec<Candidate>, MeasuredWork)> {
-    let (all, rows) = (RowSet::all(index.segments.len() as u32), index.rows());
-    let rows_of = |segment: u32| index.segments[segment as usize].rows.len() as u64;
-    let asked = prepared.segments.clone();
-    let coverage = match way.ranker {
-        Ranker::Segments => Coverage::new(asked, None, rows_of),
-        Ranker::Cheapest => Coverage::new(asked, Some((&all, rows)), rows_of),
-        Ranker::Directory => {
-            let times = LARGE_TABLE_ROWS.div_ceil(rows);
-            Coverage::new(asked, Some((&all, rows)), |segment| times * rows_of(segment))
+    let (segments, rows) = (index.segments.len() as u32, index.rows());
+    let (times, covered): (_, RowSet) = match way.ranker {
+        Ranker::Segments => (1, RowSet::default()),
+        Ranker::Cheapest => (1, RowSet::all(segments)),
+        Ranker::Directory => (LARGE_TABLE_ROWS.div_ceil(rows), RowSet::all(segments)),
+        Ranker::Mixed => {
+            let covered = (0..segments).filter(|it| (segments - it) % 3 != 1);
+            (LARGE_TABLE_ROWS.div_ceil(rows), covered.collect())
         }
     };
+    let rows_of = |segment: u32| times * index.segments[segment as usize].rows.len() as u64;
+    let coverage = Coverage::new(prepared.segments.clone(), Some((&covered, rows)), rows_of);
     let mut search =
         Search::by(way.rule.1, prepared.request.clone(), prepared.background.clone(), coverage);
     let (reads, mut work) = (index.reads(), MeasuredWork::default());
@@ -115,10 +118,11 @@ pub fn search(
             let (request, is_distinct) = (request.clone(), prepared.groups.is_some());
             let ms = if inquiry.cells > 0 { &mut work.list_ms } else { &mut work.probe_ms };
             let asked = CellSearch { filter, text, request, is_distinct, inquiry };
-            reports = timed(ms, || directory.answer(&reads, &asked))?;
+            reports = timed(ms, || directory.answer(&reads, &asked, &covered))?;
             let listings = reports.iter().flat_map(|it| &it.listing);
-            work.listed +=
-                listings.map(|it| it.cells.len() + it.surrounding.len()).sum::<usize>() as f64;
+            work.listed += listings
+                .map(|it| it.cells.len() + it.behind.len() + it.surrounding.len())
+                .sum::<usize>() as f64;
         }
         work.calls += (found.len() + reports.len()) as f64;
         search.advance(found, reports);

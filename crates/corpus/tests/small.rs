@@ -11,7 +11,8 @@ fn hold(case: &str, kinds: &str, limits: (u32, u32, f64)) {
 }
 
 fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
-    let flags = ["corpus", "--kinds", kinds].into_iter().chain(flags.split(' '));
+    let ranker = Some("--ranker=directory").filter(|_| !flags.contains("--ranker"));
+    let flags = ["corpus", "--kinds", kinds].into_iter().chain(flags.split(' ')).chain(ranker);
     let report = measure(&case.parse().unwrap(), &Settings::parse_from(flags)).unwrap();
     let kinds = &report.ways[0].1;
     for Measured { kind, recall, .. } in kinds {
@@ -172,6 +173,15 @@ fn episodes_that_start_alike() {
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
     let flags = "--rows=3000000 --queries=100 --ranker=cheapest";
     hold_with(flags, "homes-30", "^sampled", (86_000, 1140, 5.4));
+}
+
+/// W226.
+#[test]
+fn tight_cells_behind_wide_ones_that_do_not_vary_along_the_query() {
+    for ranker in ["directory", "cheapest", "segments", "mixed"] {
+        let flags = format!("--rows=220000 --seed=1 --queries=50 --ranker={ranker}");
+        hold_with(&flags, "rare-rests", "^left arm$", (275_000, 4900, 6.7));
+    }
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.

@@ -69,8 +69,8 @@ pub struct ListedCell {
     pub key: f32,
     /// The key of a row that does not lean at all.
     pub plain: f32,
-    /// The least that this may be, given the error of the directory's codes.
-    pub floor: f32,
+    /// How much too great the directory's codes may have made that.
+    pub error: f32,
 }
 
 /// The best cells of many segments, ranked without a visit to them.
@@ -78,11 +78,14 @@ pub struct ListedCell {
 pub struct CellListing {
     /// In no order.
     pub cells: Vec<ListedCell>,
-    /// The cells that may hold a hit wherever they rank, each after the best key that a row of it may have. They
-    /// surround the query, or are so tight that cells of which more is hoped have pushed them back.
+    /// Tight cells that those have pushed off the list. A few may be on it too.
+    pub behind: Vec<ListedCell>,
+    /// The cells that surround the query, each after its kin key.
     pub surrounding: Vec<(f32, CellId)>,
-    /// Those include each tight cell whose floor is within this.
+    /// It names each cell whose [floor](crate::floor_margin) is within this.
     pub reach: f32,
+    /// The [`sure_lean`](Rule::sure_lean) of its usual cell.
+    pub lean: f32,
     /// What a key of zero stands for, as segments measure keys.
     pub origin: f64,
     /// What a difference of 1 between keys stands for.

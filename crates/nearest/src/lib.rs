@@ -5,7 +5,8 @@
 //!
 //! A search ends when all that it has not read is expected to hold a small share of the hits. The [`Rule`] has
 //! those shares. `stopping` estimates them for cells, a stripe's [`Goal`] for groups, and `trail` for the
-//! directory's marks. Where there are several ways to go on, `cost` tells which takes the least time. No cost ends a search.
+//! directory's marks. `named` guards the cells that such an estimate overlooks, whoever has ranked them.
+//! Where there are several ways to go on, `cost` tells which takes the least time. No cost ends a search.
 
 mod calls;
 mod cost;
@@ -14,6 +15,7 @@ mod glance;
 mod goal;
 mod leads;
 mod marks;
+mod named;
 mod odds;
 mod order;
 mod probes;
@@ -30,6 +32,7 @@ pub use calls::{CellListing, Inquiry, ListedCell, OfMarks, SearchStep, StripeRep
 pub use cost::{Coverage, SearchedSize};
 pub use goal::{CandidateCell, Goal, Outlook};
 pub use marks::{Census, MOST_AXES, PROBED_POWER, ResidualSigns, TIERS, Tier, TierReach};
+pub use named::floor_margin;
 pub use probes::{Bearings, Direction, KeySample, MarkProbe, Probed, Seed, Sighting};
 pub use rule::Rule;
 pub use search::{Search, SearchWork};

@@ -3,13 +3,14 @@
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{CellId, Effort, KeyedCell, RoundFindings, by_key};
+use lakepin_segment::vector::{CellId, Effort, KeyedCell, RoundFindings};
 
 use crate::leads::Leads;
+use crate::named::Named;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::{Evidence, Gaps, NextMove, judge};
-use crate::{CellListing, Coverage, ListedCell, order};
+use crate::{CellListing, Coverage, order};
 
 /// A search seldom goes on for more than so many times the cells that it has scanned.
 const FORESEEN_SCANS: f64 = 2.5;
@@ -52,6 +53,8 @@ pub(crate) enum RankingWay {
 #[derive(Default)]
 pub(crate) struct CellRanking {
     pub way: RankingWay,
+    /// Whether it is the first of its way, so that its head is to be scanned.
+    pub is_new_way: bool,
     /// How many cells were asked for.
     pub wanted: usize,
     /// The segments that it is of, which still have unscanned cells.
@@ -67,7 +70,7 @@ pub(crate) struct CellRanking {
     dropped: HashSet<CellId>,
     /// The best plain key among its last cells, which stand for those behind it. A complete ranking has none.
     last_plain: Option<f32>,
-    /// The same of the directory's floors, as far as it has not named all such cells.
+    /// The least floor that a cell may have which was not named.
     last_floor: Option<f64>,
     /// The cells up to this key are worth a first scan.
     head_end: f64,
@@ -77,76 +80,86 @@ pub(crate) struct CellRanking {
     pub likely_cut: Option<f64>,
     /// The cells that surround the query.
     pub surrounding: Leads,
-    /// The directory's cells behind the head, each after its floor.
-    pub tight: Vec<(f64, CellId)>,
+    /// The named cells that have not been leads, each after its floor.
+    floors: Vec<(f64, CellId)>,
 }
 
 impl CellRanking {
     /// One that is still to be filled.
-    pub fn asked(way: RankingWay, wanted: usize) -> Self {
-        Self { way, wanted, ..Self::default() }
+    pub fn asked(way: RankingWay, is_new_way: bool, wanted: usize) -> Self {
+        Self { way, is_new_way, wanted, ..Self::default() }
     }
 
-    /// Merges what segments have `found` with the directory's `listings`. It ends where the first of them does.
+    /// Takes in what segments have `found`, and the directory's `listings`.
     pub fn fill(
         &mut self,
         found: RoundFindings,
         listings: &[CellListing],
         coverage: &Coverage,
         scans: &Scans,
+        rule: &Rule,
     ) {
-        let RoundFindings { mut ranked, mut surrounding, open, .. } = found;
+        let RoundFindings { ranked, surrounding, open, .. } = found;
         (self.open, self.effort) = (open.segments.into_iter().collect(), open.effort);
-        self.is_complete = ranked.len() < self.wanted && listings.iter().all(|it| it.is_complete);
-        let mut end = f64::INFINITY;
-        if ranked.len() >= self.wanted {
-            end = ranked.select_nth_unstable_by(self.wanted - 1, by_key).1.0;
-            ranked.truncate(self.wanted);
-        }
-        // How far a holder's surrounding cells go beyond that depends on its segments.
-        surrounding.retain(|(key, _)| *key <= end);
+        let mut all = vec![Named::by_segments(ranked, surrounding, self.wanted, rule)];
         for listing in listings {
-            let cells = listing.cells.iter();
-            if !listing.is_complete {
-                let last = cells.clone().map(|it| it.key).fold(f32::NEG_INFINITY, f32::max);
-                end = end.min(listing.scaled(last));
-            }
-            ranked.extend(
-                cells.map(|it| (listing.scaled(it.key), it.cell, listing.scaled(it.plain) as f32)),
-            );
-            surrounding.extend(listing.surrounding.iter().map(|it| (listing.scaled(it.0), it.1)));
+            all.push(Named::by_stripe(listing));
             self.effort += listing.effort;
             *self.likely_cut.get_or_insert(0.0) += listing.likely_cut / listings.len() as f64;
         }
         if !listings.is_empty() {
             self.open = self.open.or(&coverage.covered);
         }
-        ranked.retain(|(key, ..)| *key <= end);
+        let head_end = listings.iter().map(|it| it.scaled(it.head_end)).reduce(f64::min);
+        let after_head = self.merge(all, head_end, scans);
+        self.is_blurred = after_head.is_some_and(|key| listings.iter().any(|it| key < it.blur));
+    }
+
+    /// Merges what `all` rankers have named. It ends where the first of them does. Returns the key that follows its
+    /// head, which reaches at least to `head_end`.
+    fn merge(&mut self, all: Vec<Named>, head_end: Option<f64>, scans: &Scans) -> Option<f64> {
+        let unnamed = all.iter().filter_map(|it| it.unnamed);
+        let end = unnamed.clone().map(|it| it.key).fold(f64::INFINITY, f64::min);
+        self.last_floor = unnamed.map(|it| it.floor).reduce(f64::min);
+        self.is_complete = self.last_floor.is_none();
+        let best = all.iter().flat_map(|it| &it.best);
+        let ranked = best.clone().map(|it| it.keyed).filter(|it| it.0 <= end).collect_vec();
         let mut ranked = order::sorted(&ranked);
-        surrounding.retain(|(_, cell)| !scans.has(cell));
-        self.surrounding.extend(surrounding);
 
         let last = ranked.iter().rev().take(ranked.len().div_ceil(GROWTH));
-        let last_start = last.clone().next_back().map_or(end, |it| it.0);
         self.last_plain = last.map(|it| it.2).reduce(f32::min).filter(|_| !self.is_complete);
-        let head_end = listings.iter().map(|it| it.scaled(it.head_end)).reduce(f64::min);
         let head = ranked.partition_point(|it| Some(it.0) <= head_end).max(self.wanted / GROWTH);
         self.head_end = ranked.get(head - 1).map_or(f64::INFINITY, |it| it.0);
-        for listing in listings {
-            for ListedCell { cell, key, floor, .. } in &listing.cells {
-                let key = listing.scaled(*key);
-                self.tight.extend((key > self.head_end).then(|| (listing.scaled(*floor), *cell)));
-                if key >= last_start && !self.is_complete {
-                    let floor = listing.scaled(floor.max(listing.reach));
-                    self.last_floor = Some(self.last_floor.map_or(floor, |it| it.min(floor)));
-                }
-            }
-        }
-        self.is_blurred =
-            ranked.get(head).is_some_and(|next| listings.iter().any(|it| next.0 < it.blur));
+        let after_head = ranked.get(head).map(|it| it.0);
+
+        let is_due_anyway = |key| self.is_new_way && key <= self.head_end.min(end);
+        let others = best.filter(|it| !is_due_anyway(it.keyed.0));
+        let others = others.chain(all.iter().flat_map(|it| &it.behind));
+        self.floors = others.map(|it| (it.floor, it.keyed.1)).collect();
+        let surrounding = all.iter().flat_map(|it| &it.surrounding).copied();
+        self.surrounding.extend(surrounding.filter(|(_, cell)| !scans.has(cell)));
+
         let scanned = ranked.extract_if(.., |it| scans.has(&it.1)).collect_vec();
         self.rest = ranked;
         self.note(&scanned);
+        after_head
+    }
+
+    /// Hands out the cells that surround the query or are tight, as far as they may beat the `cut`.
+    pub fn leads(&mut self, cut: f64, scans: &Scans) -> Vec<CellId> {
+        let mut cells = self.surrounding.take(self.surrounding.due(cut));
+        let tight = self.floors.extract_if(.., |it| it.0 <= cut).map(|it| it.1);
+        cells.extend(tight.filter(|it| !scans.has(it)));
+        cells
+    }
+
+    /// Up to `count` of each kind, for a scan that knows no hit yet.
+    pub fn first_leads(&mut self, count: usize) -> Vec<CellId> {
+        let mut cells = self.surrounding.take(count);
+        let tight = self.floors.iter().filter(|it| Some(it.0) <= self.likely_cut);
+        let tight = tight.k_smallest_by(count, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        cells.extend(tight.map(|it| it.1));
+        cells
     }
 
     fn note(&mut self, cells: &[KeyedCell]) {
@@ -208,7 +221,7 @@ impl CellRanking {
         let plainest = behind.iter().k_smallest_by(rule.plainest_cells, |a, b| a.2.total_cmp(&b.2));
         let mut cells: HashSet<_> =
             next.iter().chain(drawn).chain(plainest).map(|it| it.1).collect();
-        for leads in [self.surrounding.all(), &self.tight, &marked] {
+        for leads in [self.surrounding.all(), &self.floors, &marked] {
             let new = leads.iter().filter(|(_, cell)| !is_scanned(cell) && !cells.contains(cell));
             let best = new.k_smallest_by(FORESEEN_LEADS, |a, b| a.0.total_cmp(&b.0));
             cells.extend(best.map(|(_, cell)| *cell));
@@ -247,28 +260,19 @@ impl CellRanking {
         leaning.into_iter().map(|(cell, key, best)| (cell, chance(key, best))).collect()
     }
 
-    /// Whether tight cells that may beat the `cut` seem to lie behind its end.
-    pub fn lacks_tight_cells(&self, cut: f64) -> bool {
-        self.last_floor.is_some_and(|floor| floor < cut)
-    }
-
     /// The length of the next one, if this is too short.
     pub fn longer(&self) -> usize {
         GROWTH * (self.scanned.len() + self.rest.len()).max(self.wanted)
     }
 
-    /// What is left to do. Whatever the gaps say, which may come from cells of another kind, no cell may
-    /// remain whose plain key beats the cut.
+    /// Whether a cell that was not named may beat the `cut`, whatever the gaps say.
+    pub fn lacks_tight_cells(&self, cut: f64) -> bool {
+        self.last_floor.is_some_and(|floor| floor < cut)
+    }
+
+    /// What the gaps leave to do.
     pub fn judge(&self, evidence: &Evidence, rule: &Rule) -> NextMove {
         let rest = self.rest.iter().map(|(key, ..)| *key).collect_vec();
-        let beats = |plain: f32| f64::from(plain) < evidence.cut;
-        match judge(&self.scanned, &rest, self.is_complete, evidence, rule) {
-            NextMove::Stop if self.last_plain.is_some_and(beats) => NextMove::RankMore,
-            NextMove::Stop => match self.rest.iter().rposition(|it| beats(it.2)) {
-                Some(last) => NextMove::Scan(last + 1),
-                None => NextMove::Stop,
-            },
-            verdict => verdict,
-        }
+        judge(&self.scanned, &rest, self.is_complete, evidence, rule)
     }
 }

@@ -36,6 +36,10 @@ pub struct Rule {
     pub sampled_cells: usize,
     /// It takes so many more by their plain keys, since wide cells' hopes can crowd out a tight, good cell.
     pub plainest_cells: usize,
+    /// Whatever the scanned cells have shown, any cell is granted this share of the lean that is hoped of a usual one.
+    pub sure_lean: f32,
+    /// A stripe names the cells whose floors lie up to so many deviations of a row behind the likely last hit.
+    pub reach_lead: f32,
     /// A search that has marks scans so many cells from all depths of the table, as a test of its curve of gaps.
     pub spread_cells: usize,
     /// They refute the curve if that gave their best rows less than this chance together. So does any one cell that
@@ -118,6 +122,8 @@ impl Rule {
         looked_cells: 1024,
         sampled_cells: 64,
         plainest_cells: 16,
+        sure_lean: 0.5,
+        reach_lead: 2.0,
         spread_cells: 48,
         refuting_chance: 1e-4,
         late_winners: 3.0,

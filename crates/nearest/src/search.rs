@@ -85,8 +85,6 @@ pub struct Search {
     marks: Marks,
     /// Cells from all depths of the table, on which the ranking's curve of gaps is tested.
     spread: Vec<CellId>,
-    /// Whether the ranking is the first of its way, so that its head is to be scanned.
-    is_new_way: bool,
     work: SearchWork,
 }
 
@@ -121,18 +119,7 @@ impl Search {
         let marks = if has_marks { Marks::Unasked(background) } else { Marks::Unused };
         let (segments, scans) = (coverage.segments.clone(), Scans::new(request));
         let (step, ranking, spread, work) = Default::default();
-        let mut search = Self {
-            rule,
-            budget,
-            coverage,
-            step,
-            scans,
-            ranking,
-            marks,
-            spread,
-            is_new_way: true,
-            work,
-        };
+        let mut search = Self { rule, budget, coverage, step, scans, ranking, marks, spread, work };
         if limit > 0 {
             let way = if is_listed { RankingWay::Directory } else { RankingWay::Segments };
             let step = search.rank(way, cells, segments);
@@ -192,7 +179,7 @@ impl Search {
             self.marks = Marks::Unused;
             Some(self.rank(RankingWay::Segments, self.ranking.wanted, open))
         } else if is_ranked {
-            self.ranking.fill(found, &listings, &self.coverage, &self.scans);
+            self.ranking.fill(found, &listings, &self.coverage, &self.scans, &self.rule);
             self.begin_ranking()
         } else if round == Some(ScanRound::ScanAll) {
             self.ranking = CellRanking::default();
@@ -285,7 +272,7 @@ impl Search {
         } else if *is_blurred {
             // Only segments know which of their cells are blurred.
             Some(self.rank(RankingWay::Segments, *wanted, open.clone()))
-        } else if self.is_new_way && self.ranking.head() > 0 {
+        } else if self.ranking.is_new_way && self.ranking.head() > 0 {
             self.scan(self.ranking.head())
         } else {
             self.go_on()
@@ -299,17 +286,11 @@ impl Search {
             return Some(self.scan_all());
         }
         let evidence = self.scans.evidence(self.causes(), |cell| self.ranking.key(cell));
-        // Only a stripe names the tight cells that wide ones have pushed off a ranking.
-        let is_crowded = self.ranking.surrounding.due(evidence.cut) > self.rule.first_cells;
-        if let Marks::Probed(trail) = &self.marks
-            && (trail.misses_inward_rows(evidence.cut)
-                || (is_crowded || trail.is_remote()) && self.work.entries == 0)
-            && self.may_look()
-        {
+        if self.is_look_due(evidence.cut) {
             return Some(self.look(self.ranking.open.clone()));
         }
         if !matches!(&self.marks, Marks::Probed(trail) if trail.has_probed())
-            && let Some(step) = self.seek_residuals(evidence.cut)
+            && let Some(step) = self.follow_marks(evidence.cut).or_else(|| self.look_at_unmarked())
         {
             return Some(step);
         }
@@ -327,6 +308,18 @@ impl Search {
         if self.may_look() && self.is_curve_refuted(&evidence) {
             return Some(self.look(self.ranking.open.clone()));
         }
+        if verdict == NextMove::Stop {
+            if let Some(step) = self.follow_marks(evidence.cut) {
+                return Some(step);
+            } else if !self.ranking.lacks_tight_cells(evidence.cut) {
+                return self.look_at_unmarked();
+            }
+        }
+        self.go_further(verdict)
+    }
+
+    /// Scans further down the ranking if that is the `verdict`, and otherwise makes it longer.
+    fn go_further(&mut self, verdict: NextMove) -> Option<SearchStep> {
         let CellRanking { way, open, effort, .. } = &self.ranking;
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
         let more = self.ranking.longer();
@@ -335,7 +328,6 @@ impl Search {
         let leaves_directory =
             |cells| *way == RankingWay::Directory && !self.coverage.favours_list(cells, share);
         match verdict {
-            NextMove::Stop => self.seek_residuals(evidence.cut),
             _ if leaves_directory((first as f64 / share) as usize) => {
                 Some(self.rank(RankingWay::Segments, first, open.clone()))
             }
@@ -343,17 +335,24 @@ impl Search {
                 Some(self.look(open.clone()))
             }
             NextMove::Scan(cells) => self.scan(cells),
-            NextMove::RankMore if leaves_directory(more) => {
+            _ if leaves_directory(more) => {
                 Some(self.rank(RankingWay::Segments, first, open.clone()))
             }
             // Ranking most of the cells would cost more than it saves.
-            NextMove::RankMore
-                if *way != RankingWay::Directory && more as u64 * 2 >= effort.cells =>
-            {
+            _ if *way != RankingWay::Directory && more as u64 * 2 >= effort.cells => {
                 Some(self.scan_all())
             }
-            NextMove::RankMore => Some(self.rank(way.clone(), more, open.clone())),
+            _ => Some(self.rank(way.clone(), more, open.clone())),
         }
+    }
+
+    /// Whether the search should take the closer look before any further probe or scan.
+    fn is_look_due(&self, cut: f64) -> bool {
+        let Marks::Probed(trail) = &self.marks else { return false };
+        // On a table that is too small for a list, the look saves these queries about a round or half of their cells.
+        let is_crowded = self.ranking.surrounding.due(cut) > self.rule.first_cells;
+        let saves_work = (is_crowded || trail.is_remote()) && self.work.entries == 0;
+        self.may_look() && (saves_work || trail.misses_inward_rows(cut))
     }
 
     /// Whether cells that the ranking did not choose lean further than its curve of gaps allows, and far enough to
@@ -370,42 +369,39 @@ impl Search {
     /// The unscanned cells that may beat the `cut`, whatever their centroids say.
     fn leads(&mut self, cut: f64) -> Vec<CellId> {
         let Self { ranking, scans, .. } = self;
-        let mut cells = ranking.surrounding.take(ranking.surrounding.due(cut));
-        cells.extend(
-            ranking
-                .tight
-                .extract_if(.., |it| it.0 <= cut)
-                .map(|it| it.1)
-                .filter(|it| !scans.has(it)),
-        );
+        let mut cells = ranking.leads(cut, scans);
         if let Marks::Probed(trail) = &mut self.marks {
             cells.extend(trail.leads(&Standing::of(cut, ranking, scans)));
         }
         cells
     }
 
-    /// What is still needed to find the rows that beat the `cut` by their residuals.
-    fn seek_residuals(&mut self, cut: f64) -> Option<SearchStep> {
-        let mut unmarked = self.ranking.open.clone();
-        if let Marks::Probed(trail) = &mut self.marks {
-            match trail.need(&Standing::of(cut, &self.ranking, &self.scans)) {
-                Need::Nothing if self.ranking.lacks_tight_cells(cut) => {
-                    return Some(self.rank(RankingWay::Directory, self.ranking.longer(), unmarked));
+    /// What the marks still need to find the rows that beat the `cut` by their residuals.
+    fn follow_marks(&mut self, cut: f64) -> Option<SearchStep> {
+        let Marks::Probed(trail) = &mut self.marks else { return None };
+        match trail.need(&Standing::of(cut, &self.ranking, &self.scans)) {
+            Need::Nothing => return None,
+            Need::Probes(probes) => {
+                let time = trail.time_of(&probes);
+                if !self.look_beats(time) {
+                    let inquiry = self.inquiry(0, Some(OfMarks::Probes(probes)));
+                    let is_due = self.spread.iter().any(|it| !self.scans.has(it));
+                    let scan = is_due.then(|| self.scan_cells(0, Vec::new(), None)).flatten();
+                    let round = scan.and_then(|it| it.round);
+                    return Some(SearchStep { round, inquiry: Some(inquiry) });
                 }
-                Need::Nothing => unmarked = unmarked.and_not(&self.coverage.covered),
-                Need::Probes(probes) => {
-                    let time = trail.time_of(&probes);
-                    if !self.look_beats(time) {
-                        let inquiry = self.inquiry(0, Some(OfMarks::Probes(probes)));
-                        let is_due = self.spread.iter().any(|it| !self.scans.has(it));
-                        let scan = is_due.then(|| self.scan_cells(0, Vec::new(), None)).flatten();
-                        let round = scan.and_then(|it| it.round);
-                        return Some(SearchStep { round, inquiry: Some(inquiry) });
-                    }
-                }
-                Need::Look => {}
             }
+            Need::Look => {}
         }
+        self.may_look().then(|| self.look(self.ranking.open.clone()))
+    }
+
+    /// The closer look finds such rows in the segments whose marks were not probed.
+    fn look_at_unmarked(&mut self) -> Option<SearchStep> {
+        let unmarked = match self.marks {
+            Marks::Probed(_) => self.ranking.open.and_not(&self.coverage.covered),
+            _ => self.ranking.open.clone(),
+        };
         (self.may_look() && !unmarked.is_empty()).then(|| self.look(unmarked))
     }
 
@@ -443,7 +439,7 @@ impl Search {
 
     /// Asks for a ranking of so many `cells` of some `segments`.
     fn rank(&mut self, way: RankingWay, cells: usize, mut segments: RowSet) -> SearchStep {
-        self.is_new_way =
+        let is_new_way =
             self.scans.is_empty() || discriminant(&way) != discriminant(&self.ranking.way);
         let (mut rows, mut inquiry) = (self.coverage.rows, None);
         if way == RankingWay::Directory {
@@ -451,7 +447,7 @@ impl Search {
             rows -= self.coverage.covered_rows;
             inquiry = Some(self.inquiry(cells, None));
         }
-        let quick = if self.is_new_way { self.budget.quick } else { 0 };
+        let quick = if is_new_way { self.budget.quick } else { 0 };
         let quick_bytes_a_row = quick as f64 / rows.max(1) as f64;
         let round = match &way {
             RankingWay::Look(except) => {
@@ -459,7 +455,7 @@ impl Search {
             }
             _ => ScanRound::Rank { cells, quick_bytes_a_row },
         };
-        self.ranking = CellRanking::asked(way, cells);
+        self.ranking = CellRanking::asked(way, is_new_way, cells);
         SearchStep { round: (!segments.is_empty()).then_some((round, segments)), inquiry }
     }
 
@@ -473,7 +469,7 @@ impl Search {
             self.scans.late_key =
                 self.ranking.key_at(self.rule.early_cells).unwrap_or(f64::INFINITY);
         }
-        let leads = self.ranking.surrounding.take(self.rule.first_cells);
+        let leads = self.ranking.first_leads(self.rule.first_cells);
         self.scan_cells(count, leads, glances.then(|| guess.unwrap_or(f64::NEG_INFINITY)))
     }
 

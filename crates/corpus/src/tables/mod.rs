@@ -1,5 +1,6 @@
 //! The tables, each with the kinds of query that make it hard.
 
+mod arms;
 mod events;
 mod fleets;
 mod flickers;
@@ -14,6 +15,7 @@ mod video;
 use anyhow::{Result, bail};
 use lakepin_sandbox::world::VectorModel;
 
+use self::arms::{ROBOTS, Robots};
 use crate::random::Seed;
 use crate::table::{CorpusTable, FRAMES, TableSize};
 
@@ -24,7 +26,7 @@ pub fn table(
     dimensions: Option<usize>,
     seed: Seed,
 ) -> Result<CorpusTable> {
-    let [short, size, long] = [128, 256, 512].map(|usual| TableSize {
+    let [joints, short, size, long] = [64, 128, 256, 512].map(|usual| TableSize {
         rows,
         dimensions: dimensions.unwrap_or(usual),
         seed,
@@ -94,6 +96,19 @@ pub fn table(
         "sites" => fleets::sites(short),
         "busy-scene" => fleets::busy_scene(short),
         "tight-scene" => fleets::tight_scene(short),
+        "arms" => arms::arms(joints, ROBOTS),
+        "no-left-arms" => arms::arms(joints, Robots { left: 0.0, resting: 0.27, ..ROBOTS }),
+        "rare-rests" => arms::arms(joints, Robots { resting: 0.005, ..ROBOTS }),
+        "noisy-rests" => arms::arms(joints, Robots { motion: 0.0, noise: 0.1, ..ROBOTS }),
+        "restless" => arms::arms(joints, Robots { motion: 0.3, ..ROBOTS }),
+        "padded-arms" => {
+            arms::arms(joints, Robots { motion: 0.15, lean: 0.5, padding: 1.0, ..ROBOTS })
+        }
+        "shaky-rests" => {
+            arms::arms(joints, Robots { motion: 0.02, noise: 0.25, lean: 0.2, ..ROBOTS })
+        }
+        "blocks" => arms::blocks(joints),
+        "gaits" => arms::gaits(joints),
         "real" => real::real(long)?,
         "blends" => real::blends(long)?,
         _ => bail!("there is no table {name:?}"),

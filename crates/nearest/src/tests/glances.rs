@@ -14,14 +14,18 @@ pub(super) fn listing(
     guess: f64,
 ) -> lakepin_blocks::Result<CellListing> {
     let round = ScanRound::Rank { cells, quick_bytes_a_row: 0.0 };
-    let (RoundFindings { ranked, surrounding, open, .. }, blurred) =
+    let (RoundFindings { mut ranked, surrounding, open, .. }, blurred) =
         without_rows(scopes).begin(reads, request, &round)?;
-    let entry = |cell, key, plain| ListedCell { cell, key, plain, floor: plain };
-    let listed = ranked.iter().map(|&(key, cell, plain)| entry(cell, key as f32, plain));
+    let ends = keep_best(&mut ranked, cells);
+    let entry = |cell, key, plain| ListedCell { cell, key, plain, error: 0.0 };
+    let mut listed = ranked.iter().map(|&(key, cell, plain)| entry(cell, key as f32, plain));
+    let blurred_cells = blurred.iter().flatten().map(|&cell| entry(cell, 0.0, 0.0));
     Ok(CellListing {
-        cells: listed.chain(blurred.iter().flatten().map(|&cell| entry(cell, 0.0, 0.0))).collect(),
+        cells: listed.by_ref().take(cells).chain(blurred_cells).collect(),
+        behind: listed.collect(),
         surrounding: surrounding.iter().map(|&(key, cell)| (key as f32, cell)).collect(),
-        reach: f32::MAX,
+        reach: ends.map_or(f32::MAX, |it| it.plain),
+        lean: 0.0,
         origin: 0.0,
         unit: 1.0,
         head_end: f32::NEG_INFINITY,

@@ -63,7 +63,7 @@ pub use metric::{Metric, values};
 pub use moments::{Moments, Spread};
 pub use part::{Approximate, VectorPart};
 pub use query::hoped_cosine;
-pub use ranking::{Effort, KeyedCell, by_key};
+pub use ranking::{Effort, Ends, KeyedCell, by_key, keep_best};
 pub use resident::FirstLayer;
 pub use rounds::{CellId, Open, Request, RoundFindings, ScanRound, Yield};
 pub use segments::{Segments, VectorScope};

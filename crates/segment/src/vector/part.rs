@@ -96,6 +96,7 @@ pub(super) struct Sketch {
     /// What a set bit of each stands for.
     pub scales: Vec<f32>,
     pub outer_radii: Vec<f32>,
+    pub typical_radii: Vec<f32>,
     /// How much further a query may lie from its kin in each: without limit if the cell overlaps another.
     pub overlaps: Vec<f32>,
     pub is_mixed: Vec<bool>,
@@ -170,6 +171,7 @@ impl VectorPart {
             norms: column(),
             scales: column(),
             outer_radii: column(),
+            typical_radii: cells.iter().map(|cell| cell.typical).collect(),
             overlaps: overlaps
                 .iter()
                 .map(|&it| if it == Overlap::None { 0.0 } else { f32::INFINITY })

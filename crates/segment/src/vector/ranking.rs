@@ -3,6 +3,9 @@
 //! A cell's *key* is the best score that it may be hoped to hold, as a length, so that single
 //! precision holds it for any table. The signs of all centroids give each key a floor. Only the cells
 //! with the lowest floors have their centroids compared, and neither a key nor a kin key lies below its floor.
+//!
+//! Most is hoped of wide cells, which can push all others off a ranking. So the cells whose *plain keys* are least are
+//! named too, and are found in the same way.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -23,10 +26,8 @@ use super::simd::{FlatRows, masked_sums, vectorised};
 use super::surrounding::{Move, Surrounding};
 use crate::prefetch;
 
-/// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems. That is
-/// ample for a near query, on which little of the error acts. Under dot and in a closer look all of it does, and
-/// alike for many queries, so centroids then get the wide margin of rows.
-const DOUBT_DEVIATIONS: f64 = 1.5;
+/// A ranking names one cell by its plain key for so many that it names by their keys.
+const KEYS_A_PLAIN: usize = 4;
 /// Cells are scored this many at a time, in room that stays in the processor's cache.
 const CHUNK: usize = 256;
 /// Taking up a cell costs as much as scanning this many rows.
@@ -104,9 +105,8 @@ impl<'a> MatchingCells<'a> {
     /// Drops the `scanned` cells, which are in ascending order, and those in which even a residual that points
     /// straight at the query would not reach the request's ceiling.
     pub fn keep_possible(&mut self, query: &SegmentsQuery, scanned: &[CellId]) {
-        let mut floors = Vec::with_capacity(self.len() as usize);
-        let mut scorer = Scorer { is_far: true, hoped_cosine: 1.0, ..Scorer::new(query) };
-        scorer.score(query, self, &mut floors);
+        let scorer = Scorer { hoped_cosine: 1.0, ..Scorer::new(query) };
+        let floors = scorer.floors(query, std::slice::from_ref(self)).of_keys;
         let ceiling = query.key(query.request.ceiling / query.published(1.0)) + query.key_error();
         let mut scanned = scanned.iter().map(|id| id.cell).peekable();
         let (target, stored) = (self.target, &self.target.part.header.cells);
@@ -166,7 +166,7 @@ pub fn by_key(a: &KeyedCell, b: &KeyedCell) -> Ordering {
 /// The cells that a search should consider.
 #[derive(Default)]
 pub(super) struct BestCells {
-    /// Those with the least keys.
+    /// Those with the least keys or plain keys.
     pub ranked: Vec<KeyedCell>,
     /// Those that lie so near the query that their centroids' rounding hides how near, as happens when
     /// one dimension dwarfs the others. They have no key, and must be scanned.
@@ -175,54 +175,88 @@ pub(super) struct BestCells {
     pub surrounding: Vec<Surrounding>,
 }
 
+/// The least that the cells have which a ranking leaves out.
+#[derive(Debug, Clone, Copy)]
+pub struct Ends {
+    /// Their key.
+    pub key: f64,
+    /// Their plain key.
+    pub plain: f32,
+}
+
+impl Ends {
+    const OPEN: Self = Self { key: f64::INFINITY, plain: f32::INFINITY };
+}
+
+/// Keeps the `count` of some `cells` that have the least keys, and after them the few others that have the least plain
+/// keys. Doing so first to parts of the cells changes nothing. There are no ends unless the cells are so many.
+pub fn keep_best(cells: &mut Vec<KeyedCell>, count: usize) -> Option<Ends> {
+    let last = count.checked_sub(1).filter(|last| *last < cells.len())?;
+    let by_plain = |a: &KeyedCell, b: &KeyedCell| a.2.total_cmp(&b.2).then(a.1.cmp(&b.1));
+    let plainest = *cells.select_nth_unstable_by(last / KEYS_A_PLAIN, by_plain).1;
+    let key = cells.select_nth_unstable_by(last, by_key).1.0;
+    cells.extract_if(count.., |cell| by_plain(cell, &plainest).is_gt()).for_each(drop);
+    Some(Ends { key, plain: plainest.2 })
+}
+
 /// Ranks `count` cells.
 pub(super) fn best_cells(
     query: &SegmentsQuery,
     listed: &[MatchingCells],
     count: usize,
 ) -> BestCells {
-    let mut floors =
-        Vec::with_capacity(listed.iter().map(MatchingCells::len).sum::<u64>() as usize);
-    let mut scorer = Scorer::new(query);
-    listed.iter().for_each(|listed| scorer.score(query, listed, &mut floors));
+    let floors = Scorer::new(query).floors(query, listed);
+    let (mut best, mut ends) = (BestCells::default(), Ends::OPEN);
+    let mut add = |indexes: &[u32]| {
+        add_keys(query, listed, &floors, indexes, ends, &mut best);
+        ends = keep_best(&mut best.ranked, count).unwrap_or(Ends::OPEN);
+        ends
+    };
+    let mut plain = f32::INFINITY;
+    let reached = ascend(&floors.of_keys, 2 * count, f64::INFINITY, |indexes| {
+        let ends = add(&indexes);
+        plain = ends.plain;
+        ends.key
+    });
+    ascend(&floors.of_plains, 2 * count, plain.into(), |mut indexes| {
+        indexes.retain(|index| floors.of_keys[*index as usize] > reached);
+        add(&indexes).plain.into()
+    });
+    best.surrounding.retain(|(key, _)| *key <= ends.key);
+    best
+}
+
+/// Hands the indexes of the least `floors` to `take`: about so many `first`, and then ever more. That returns the
+/// new `end` of the floors that matter. Returns the bound of those that were handed over.
+fn ascend(
+    floors: &[f32],
+    first: usize,
+    mut end: f64,
+    mut take: impl FnMut(Vec<u32>) -> f64,
+) -> f32 {
     let stride = floors.len() / SAMPLED_FLOORS + 1;
     let mut sample = floors.iter().step_by(stride).copied().collect_vec();
-
-    let (mut best, mut reached, mut wanted) = (BestCells::default(), f32::NEG_INFINITY, count);
-    let mut last_key = f64::INFINITY;
-    while f64::from(reached) < last_key {
-        wanted = wanted.saturating_mul(2);
+    let (mut reached, mut wanted) = (f32::NEG_INFINITY, first.max(1));
+    while f64::from(reached) < end {
         let next = match wanted / stride {
             rank if rank < sample.len() => *sample.select_nth_unstable_by(rank, f32::total_cmp).1,
             _ => f32::INFINITY,
         };
-        let next = next.min((last_key as f32).next_up());
-        add_keys(
-            query,
-            listed,
-            &floors,
-            &indexes_between(&floors, reached, next, wanted.min(floors.len())),
-            last_key,
-            &mut best,
-        );
-        reached = next;
-        if best.ranked.len() >= count {
-            last_key = best.ranked.select_nth_unstable_by(count - 1, by_key).1.0;
-            best.ranked.truncate(count);
-        }
+        let next = next.min((end as f32).next_up());
+        end = take(indexes_between(floors, reached, next, wanted.min(floors.len())));
+        (reached, wanted) = (next, wanted.saturating_mul(2));
     }
-    best.surrounding.retain(|(key, _)| *key <= last_key);
-    best
+    reached
 }
 
-/// Adds those of the cells at `indexes` among the `floors` that hold a match to `best`, whose ranking ends
-/// at the `last_key` so far.
+/// Adds those of the cells at `indexes` among the `floors` that hold a match to `best`, whose ranking has
+/// these `ends` so far.
 fn add_keys(
     query: &SegmentsQuery,
     listed: &[MatchingCells],
-    floors: &[f32],
+    floors: &Floors,
     mut indexes: &[u32],
-    last_key: f64,
+    ends: Ends,
     best: &mut BestCells,
 ) {
     let mut first = 0;
@@ -238,13 +272,13 @@ fn add_keys(
                 None if listed.target.has_match(index - first) => index - first,
                 None => continue,
             };
-            cells.push((listed, (index - first) as usize, cell, floors[index as usize]));
+            cells.push((listed, (index - first) as usize, cell, index as usize));
         }
         first = end;
     }
     const AHEAD: usize = 8;
-    for (index, &(MatchingCells { target, lifts, .. }, at, cell, floor)) in cells.iter().enumerate()
-    {
+    for (index, &(MatchingCells { target, lifts, .. }, at, cell, own)) in cells.iter().enumerate() {
+        let floor = floors.of_keys[own];
         cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
         let (pivot, stored) = (query.pivot(target, cell), &target.part.header.cells[cell as usize]);
         if !query.is_dot && pivot.arm_length < stored.blur(query.width) {
@@ -265,11 +299,11 @@ fn add_keys(
             }
         };
         let key = query.key(hope).max(floor.into());
-        if key > last_key {
-            continue;
-        }
         let plain = query.key(pivot.score(query.is_dot, stored.typical.into(), 0.0));
-        best.ranked.push((key, target.cell_id(cell), plain as f32));
+        let plain = (plain as f32).max(floors.of_plains[own]);
+        if key <= ends.key || plain <= ends.plain {
+            best.ranked.push((key, target.cell_id(cell), plain));
+        }
     }
 }
 
@@ -296,16 +330,21 @@ vectorised! {
     }
 }
 
-/// Computes floors.
+/// The floors of some cells.
+struct Floors {
+    of_keys: Vec<f32>,
+    of_plains: Vec<f32>,
+}
+
+/// Computes floors. They take a centroid to be nearer than it seems by the wide margin of its signs' error. All of that
+/// error acts on a far query, and alike on many such queries.
 struct Scorer {
     is_dot: bool,
-    /// Whether all of the signs' error acts.
-    is_far: bool,
     hoped_cosine: f32,
     bytes: Vec<i8>,
     picks: [u32; CHUNK],
     sums: [i32; CHUNK],
-    gathered: [[f32; CHUNK]; 5],
+    gathered: [[f32; CHUNK]; 6],
 }
 
 /// What the floors of one target share. Lengths are measured in a typical `unit`.
@@ -328,24 +367,10 @@ impl Scorer {
     fn new(query: &SegmentsQuery) -> Self {
         let (is_dot, bytes) = (query.is_dot, vec![0; query.width]);
         let hoped_cosine = query.hoped_cosine as f32;
-        Self {
-            is_dot,
-            is_far: is_dot,
-            hoped_cosine,
-            bytes,
-            picks: [0; _],
-            sums: [0; _],
-            gathered: [[0.0; _]; _],
-        }
+        Self { is_dot, hoped_cosine, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
     }
 
-    fn terms(
-        &mut self,
-        query: &SegmentsQuery,
-        MatchingCells { target, lifts, .. }: &MatchingCells,
-    ) -> FloorFactors {
-        let is_far = self.is_far || lifts.is_some();
-        let deviations = if is_far { WIDE_SIGN_DEVIATIONS } else { DOUBT_DEVIATIONS };
+    fn terms(&mut self, query: &SegmentsQuery, target: &RankableScope) -> FloorFactors {
         let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
         let unit =
             (if self.is_dot { typical } else { typical + target.arm_length as f32 }).max(1e-35);
@@ -354,7 +379,7 @@ impl Scorer {
             is_dot: self.is_dot,
             hoped_cosine: self.hoped_cosine,
             width: query.width as f32,
-            doubt: (deviations / (query.width as f64).sqrt()) as f32,
+            doubt: (WIDE_SIGN_DEVIATIONS / (query.width as f64).sqrt()) as f32,
             unit,
             base: (target.base / arm_unit / f64::from(unit)) as f32,
             arm_length: (target.arm_length / arm_unit) as f32,
@@ -365,11 +390,25 @@ impl Scorer {
         }
     }
 
-    fn score(&mut self, query: &SegmentsQuery, listed: &MatchingCells, floors: &mut Vec<f32>) {
-        let (terms, sketch) = (self.terms(query, listed), &listed.target.part.sketch);
+    fn floors(mut self, query: &SegmentsQuery, listed: &[MatchingCells]) -> Floors {
+        let cells = listed.iter().map(MatchingCells::len).sum::<u64>() as usize;
+        let [of_keys, of_plains] = [(); 2].map(|()| Vec::with_capacity(cells));
+        let mut floors = Floors { of_keys, of_plains };
+        listed.iter().for_each(|listed| self.score(query, listed, &mut floors));
+        floors
+    }
+
+    fn score(&mut self, query: &SegmentsQuery, listed: &MatchingCells, floors: &mut Floors) {
+        let (terms, sketch) = (self.terms(query, listed.target), &listed.target.part.sketch);
         let signs = FlatRows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
-        let columns =
-            [&sketch.lengths, &sketch.scales, &sketch.outer_radii, &sketch.norms, &sketch.overlaps];
+        let columns = [
+            &sketch.lengths,
+            &sketch.scales,
+            &sketch.outer_radii,
+            &sketch.norms,
+            &sketch.overlaps,
+            &sketch.typical_radii,
+        ];
         let total = listed.len() as usize;
         for first in (0..total).step_by(CHUNK) {
             let chunk = first..total.min(first + CHUNK);
@@ -385,26 +424,35 @@ impl Scorer {
                 pairs.for_each(|(pick, cell)| *pick = cell as u32);
                 (&self.picks[..chunk.len()], columns.map(|column| &column[chunk.clone()]))
             };
-            let [lengths, scales, radii, norms, overlaps] = columns;
+            let [lengths, scales, radii, norms, overlaps, typicals] = columns;
             let columns = match &listed.lifts {
-                None => [lengths, scales, radii, &[0.0; CHUNK], norms, overlaps],
-                Some(Lifts { gains, radii, .. }) => {
-                    [lengths, scales, &radii[chunk.clone()], &gains[chunk], norms, &[0.0; CHUNK]]
-                }
+                None => [lengths, scales, radii, &[0.0; CHUNK], norms, overlaps, typicals],
+                Some(Lifts { gains, radii, .. }) => [
+                    lengths,
+                    scales,
+                    &radii[chunk.clone()],
+                    &gains[chunk],
+                    norms,
+                    &[0.0; CHUNK],
+                    typicals,
+                ],
             };
-            let (sums, start) = (&mut self.sums[..picks.len()], floors.len());
+            let (sums, start) = (&mut self.sums[..picks.len()], floors.of_keys.len());
             masked_sums(&self.bytes, signs, picks, sums);
-            floors.resize(start + picks.len(), 0.0);
-            write_floors(terms, sums, columns, &mut floors[start..]);
+            let [of_keys, of_plains] = [&mut floors.of_keys, &mut floors.of_plains].map(|floors| {
+                floors.resize(start + picks.len(), 0.0);
+                &mut floors[start..]
+            });
+            write_floors(terms, sums, columns, of_keys, of_plains);
         }
     }
 }
 
 vectorised! {
-    fn write_floors(terms: FloorFactors, sums: &[i32], columns: [&[f32]; 6], floors: &mut [f32]) {
+    fn write_floors(terms: FloorFactors, sums: &[i32], columns: [&[f32]; 7], of_keys: &mut [f32], of_plains: &mut [f32]) {
         let FloorFactors { is_dot, hoped_cosine, width, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain, moved } = terms;
-        let ([lengths, scales, radii, gains, norms, overlaps], per_unit) = (columns, 1.0 / unit);
-        for (floor, &sum, length, scale, radius, gain, norm, &overlap) in itertools::izip!(floors, sums, lengths, scales, radii, gains, norms, overlaps) {
+        let ([lengths, scales, radii, gains, norms, overlaps, typicals], per_unit) = (columns, 1.0 / unit);
+        for (of_key, of_plain, &sum, length, scale, radius, gain, norm, &overlap, typical) in itertools::izip!(of_keys, of_plains, sums, lengths, scales, radii, gains, norms, overlaps, typicals) {
             let moved = moved.and(overlap);
             let (length, radius) = (length * per_unit, radius * per_unit);
             let signed_sum = sum.wrapping_mul(2).wrapping_sub(arm_sum) as f32;
@@ -412,20 +460,22 @@ vectorised! {
             let scale = scale * per_unit;
             let error = (width * scale * scale - length * length).abs().sqrt();
             let product = signed_sum * arm_step * scale + doubt * arm_length * error;
-            let (key, kin) = if is_dot {
+            let (key, kin, plain) = if is_dot {
                 let along = product - base + base.abs() * 1e-6;
-                (-along - hoped_cosine * radius - gain, moved.kin_key_of_direction(along, norm * per_unit, radius))
+                (-along - hoped_cosine * radius - gain, moved.kin_key_of_direction(along, norm * per_unit, radius), -along)
             } else {
                 let squared = base * (1.0 - 1e-6) + length * length - 2.0 * product;
                 let pull = hoped_cosine * squared.abs().sqrt();
                 let kin = moved.kin_key(squared, radius);
                 let radius = if radius < pull { radius } else { pull };
                 let hope = squared + radius * (radius - 2.0 * pull) - gain * of_gain;
-                (hope.abs().sqrt().copysign(hope), kin)
+                let plain = squared + (typical * per_unit).powi(2);
+                (hope.abs().sqrt().copysign(hope), kin, plain.abs().sqrt().copysign(plain))
             };
-            let key = unit * if kin < key { kin } else { key };
+            let (key, plain) = (unit * if kin < key { kin } else { key }, unit * plain);
             // A cell whose floor is not a finite number comes first, and gets a closer look.
-            *floor = if key.abs() < f32::MAX { key } else { f32::MIN };
+            *of_key = if key.abs() < f32::MAX { key } else { f32::MIN };
+            *of_plain = if plain.abs() < f32::MAX { plain } else { f32::MIN };
         }
     }
 }

@@ -158,7 +158,7 @@ impl ScanRound {
 pub struct RoundFindings {
     /// Every scanned row that may be among the best.
     pub candidates: Vec<Candidate>,
-    /// Cells that are still to be scanned. Smaller keys are better.
+    /// Cells that are still to be scanned: those that [`keep_best`](super::keep_best) leaves of all.
     pub ranked: Vec<KeyedCell>,
     /// The cells that surround the query, as far as their kin keys lie within that ranking.
     pub surrounding: Vec<Surrounding>,
