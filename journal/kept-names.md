@@ -45,3 +45,6 @@ The table had no commit in between, so every file is as it was at the backup, an
 `scenarios/tag_histories.rs` runs random histories of tags, removals, `keep`, releases, alters, backups, restores and planners at three addresses, with commits, without consent and on a catalog that denies them.
 Its model knows the one right answer or refusal for each of four readers after each event, and whether each command succeeds. The earlier model allowed any refusal of an engine's tag after an alter.
 `tests/changes/test_engine_tags.py` has the cases above on real processes, and `tests/formats/test_format_6.py` the upgrade.
+
+Schedule 228 of the simulation failed once the rule had shifted its steps: `keep` noted a version's later schema just as a planner replaced that version.
+The index then asks for a version with the noted schema. Indexers build that, but the simulated planner ignored the schema, and now does as they do.

@@ -54,11 +54,14 @@ impl Planner {
         let versions = Versions::load_what_is_left(&mut state, &store).await?;
         let is_behind = !state.is_caught_up(&table) || index.pending().is_some();
         let skipped = index.lacking(&versions).first().copied().filter(|_| !is_behind);
-        let outcome = if let Some(Lacking { snapshot_id: id, definition, .. }) = skipped {
+        let outcome = if let Some(Lacking { snapshot_id: id, definition, schema_id }) = skipped {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
             let base =
                 versions.retained(&table).first().copied().filter(|_| self.trusts_old_versions);
-            let root = Root::new(&table, definition, Some(id))?;
+            let mut root = Root::new(&table, definition, Some(id))?;
+            if let Some(schema) = schema_id.and_then(|id| table.metadata.schema_by_id(id)) {
+                root.schema = schema.clone();
+            }
             let older = [self.fill(root, base, &store).await?];
             self.publisher.publish(Publication { older: &older, ..Publication::default() }).await
         } else if is_behind || merge {

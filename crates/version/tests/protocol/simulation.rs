@@ -355,7 +355,8 @@ fn indexers_that_lose_every_race_for_half_an_hour_keep_the_invariants() {
 
 #[test]
 fn schedules_that_once_failed_keep_the_invariants() {
-    for (seed, forced) in [(518, None), (1468, None), (1984, None), (1, Some((694, Fault::Pause)))]
+    for (seed, forced) in
+        [(228, None), (518, None), (1468, None), (1984, None), (1, Some((694, Fault::Pause)))]
     {
         assert_eq!(run(Schedule { seed, forced }, None).violations, [""; 0], "seed {seed}");
     }
