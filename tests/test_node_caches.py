@@ -35,6 +35,7 @@ def test_signs_are_loaded_before_any_vector_query_if_they_fit(lake):
         service.index(table, *FRAME_INDEX)
         eventually(lambda: metrics(service)[MEMORY] >= 0.9 * SIGNS_BYTES)
         expected = nearest(service, table)
+        assert metrics(service)["lakepin_lacking_disk_bytes"] == 0
     with Service(lake, nodes=1, memory=str(SIGNS_BYTES // 4)) as service:
         service.catch_up(table)
         assert nearest(service, table) == expected
@@ -79,6 +80,7 @@ def test_nothing_is_copied_again_when_only_some_second_copies_fit(lake):
 
         bytes_read_during_queries()
         assert all(9 << 20 < metrics(service, node)[DISK] for node in service.nodes)
+        assert all(metrics(service, node)["lakepin_lacking_disk_bytes"] > 0 for node in service.nodes)
         assert bytes_read_during_queries() < SIGNS_BYTES / 20, "\n".join(
             str(metrics(service, node)) for node in service.nodes
         )

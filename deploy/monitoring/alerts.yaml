@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "The cache disk of {{ $labels.instance }} takes only {{ $value | humanize1024 }}B"
 
+      - alert: LakepinCacheTooSmall
+        expr: lakepin_lacking_disk_bytes > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} needs {{ $value | humanize1024 }}B more of --cache-disk to hold all that it owns"
+
       - alert: LakepinNodeDown
         expr: up{job="lakepin-query"} == 0 or absent(up{job="lakepin-query"})
         for: 2m

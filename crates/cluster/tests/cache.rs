@@ -239,14 +239,23 @@ async fn small_objects_fill_the_disk_by_pages_and_leave_room_for_protected_ones(
 }
 
 #[cfg(target_os = "linux")]
+fn empty_page_cache(dir: &std::path::Path) {
+    for entry in std::fs::read_dir(dir).unwrap() {
+        let file = std::fs::File::open(entry.unwrap().path()).unwrap();
+        file.sync_data().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+}
+
+#[cfg(target_os = "linux")]
 #[tokio::test]
 async fn what_the_page_cache_lacks_is_read_only_in_a_wave() {
     // The usual temporary directory may be in memory.
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let cache = NodeCache::open(Some(dir.path()), 0, 64 * MIB);
     warm(&cache, 1, 0..32 * MIB).await;
+    empty_page_cache(dir.path());
     warm(&cache, 3, 0..MIB).await;
-    cache.cool(id(1)).await;
     assert!(cache.stored(id(3), 0..MIB).is_some());
 
     let mut rng = fastrand::Rng::with_seed(2);
@@ -276,7 +285,7 @@ async fn after_many_hits_a_miss_is_still_left_to_a_wave() {
     for range in (0..300).map(|_| random_range(&mut rng, 32 * MIB)) {
         assert!(cache.stored(id(1), range.clone()) == Some(truth(1, range)));
     }
-    cache.cool(id(1)).await;
+    empty_page_cache(dir.path());
     // The first try starts a read, which a fast disk may finish within the call.
     let hits = (1..30).filter_map(|at| cache.stored(id(1), at * MIB..at * MIB + 2000));
     assert!(hits.count() <= 1);

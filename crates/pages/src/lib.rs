@@ -21,7 +21,9 @@ mod source;
 mod window;
 
 pub use error::{Error, Result};
-pub use fetch::{BackgroundThreads, FetchCost, Fetched, Fetcher, MappedFile, Warmed};
+pub use fetch::{
+    BackgroundThreads, DecodingTurns, FetchCost, Fetched, Fetcher, MappedFile, Warmed,
+};
 pub use format::decode_footer;
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};

@@ -9,7 +9,6 @@ use bytes::{Buf, BufMut, Bytes};
 use lakepin_blocks::{Patience, to_bytes_in};
 use lakepin_cluster::{Arrival, CallBatch, Cluster, NodeId};
 use lakepin_serving::admission::Timing;
-use lakepin_serving::routing::Detour;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -38,7 +37,8 @@ struct CallTerms {
     patience: Option<Duration>,
     /// How long ago the query came to the caller. The searches of older queries go first.
     query_age: Duration,
-    detour: Option<Detour>,
+    /// The offsets of the call's items that a node with a better claim has too, in order.
+    spare: Vec<u32>,
 }
 
 /// Calls the cluster's nodes, this one included.
@@ -55,7 +55,7 @@ impl Peers {
     /// Asks `peer` for the reply that `call` names, at the priority of the running query.
     pub async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
         let mut calls = self.calls(None);
-        calls.send(peer, call, None);
+        calls.send(peer, call, &[]);
         calls.next().await.reply
     }
 
@@ -104,13 +104,13 @@ pub struct Ended<T> {
 }
 
 impl Calls<'_> {
-    pub fn send(&mut self, peer: NodeId, call: &Call, detour: Option<Detour>) {
+    pub fn send(&mut self, peer: NodeId, call: &Call, spare: &[u32]) {
         let now = Instant::now();
         let terms = CallTerms {
             priority: meter::priority(),
             patience: self.until.map(|until| until - now),
             query_age: meter::query_came().elapsed(),
-            detour,
+            spare: spare.to_vec(),
         };
         let request = Bytes::from(encode(&(terms, call)));
         self.sent.push((peer, now, request.len()));
@@ -165,9 +165,9 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     admission: Arc<Admission>,
     request: Bytes,
     caller: Patience,
-    answer: impl FnOnce(Call, Option<Detour>) -> F + Send + 'static,
+    answer: impl FnOnce(Call, Vec<u32>) -> F + Send + 'static,
 ) -> Bytes {
-    let (began, CallTerms { priority, patience, query_age, detour }) =
+    let (began, CallTerms { priority, patience, query_age, spare }) =
         (Instant::now(), decode(&request).unwrap_or_default());
     let deadline = patience.and_then(|it| began.into_std().checked_add(it));
     let meter = Meter::of_call(priority, caller.until(deadline), query_age);
@@ -176,7 +176,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
         let reserve = || admission.reserve(Use::Request, request.len() * DECODED_REQUEST_COPIES);
         let _memory = (request.len() > SMALL_REQUEST_BYTES).then(reserve).transpose()?;
         let (_, call): (CallTerms, Call) = decode(&request)?;
-        let reply = answer(call, detour).await?;
+        let reply = answer(call, spare).await?;
         // A query's reply can wait long for the network, or for its coordinator's turn.
         let reserve = || admission.reserve(Use::Replies, reply.len());
         let memory =

@@ -12,7 +12,7 @@ use lakepin_cluster::{Cluster, Handler, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::BUSY_FROM;
-use lakepin_serving::routing::{Detour, Router};
+use lakepin_serving::routing::Router;
 use parking_lot::Mutex;
 
 use crate::activity::Books;
@@ -114,8 +114,8 @@ impl Node {
             && self.tables.all().iter().any(|table| table.share.is_relied_on())
     }
 
-    async fn answer(self: &Arc<Self>, call: Call, detour: Option<Detour>) -> Result<Bytes> {
-        let need = |may_decline| Need { may_decline, detour };
+    async fn answer(self: &Arc<Self>, call: Call, spare: Vec<u32>) -> Result<Bytes> {
+        let need = |may_decline| Need { may_decline, spare: &spare };
         match call {
             Call::StoreWait { session } => Ok(reply(self.searcher.waits.of(session))),
             Call::Activity => Ok(reply(self.books.activity(self.cluster.me()))),
@@ -258,7 +258,7 @@ struct CallHandler(Arc<Node>);
 impl Handler for CallHandler {
     async fn handle(&self, request: Bytes, patience: Patience) -> Bytes {
         let node = self.0.clone();
-        let answer = |call, detour| async move { node.answer(call, detour).await };
+        let answer = |call, spare| async move { node.answer(call, spare).await };
         calls::serve(self.0.admission.clone(), request, patience, answer).await
     }
 }

@@ -16,6 +16,8 @@ use lakepin_cluster::{Capacity, LifeStage, Members, NodeId, Profile};
 const LEAST_WIDTH: usize = 16;
 /// A home's disks hold this many times the index: two copies, also when a third of them is lost.
 const DISKS_PER_INDEX: u64 = 3;
+/// Two copies and their narrow columns take at least this many times the index.
+const DISKS_FOR_TURNS: f64 = 2.2;
 /// The index is at most this many times its memory caches, as it is under the reference conditions.
 const INDEX_PER_MEMORY: u64 = 2;
 /// Queries are spread over so many groups that they keep this share of their cores busy.
@@ -32,6 +34,7 @@ pub struct Spread {
     /// The node on each seat of each group, by seat. The last group may have empty seats.
     seated: Vec<Vec<NodeId>>,
     home_cores: f64,
+    holds_two_copies: bool,
 }
 
 impl Spread {
@@ -44,8 +47,14 @@ impl Spread {
     ) -> Arc<Self> {
         let order = in_turns_of_zones(members, table);
         let (home, others) = order.split_at(width(members, &order, bytes));
-        let holds = |it: &Arc<Self>| Arc::ptr_eq(&it.members, members) && it.width() == home.len();
-        known.filter(holds).unwrap_or_else(|| Arc::new(Self::of(members, table, home, others)))
+        let disk_mib = home.iter().map(|it| f64::from(members.profile(*it).size.disk_mib));
+        let holds_two_copies = disk_mib.sum::<f64>() > DISKS_FOR_TURNS * (bytes >> 20) as f64;
+        let holds = |it: &Arc<Self>| {
+            Arc::ptr_eq(&it.members, members)
+                && (it.width(), it.holds_two_copies) == (home.len(), holds_two_copies)
+        };
+        let new = || Arc::new(Self { holds_two_copies, ..Self::of(members, table, home, others) });
+        known.filter(holds).unwrap_or_else(new)
     }
 
     /// A home of all the `members`.
@@ -67,7 +76,15 @@ impl Spread {
         } else {
             Arc::new(Members::from_iter(narrowed))
         };
-        Self { table, members: members.clone(), home, seats: Arc::new(seats), seated, home_cores }
+        Self {
+            table,
+            members: members.clone(),
+            home,
+            seats: Arc::new(seats),
+            seated,
+            home_cores,
+            holds_two_copies: true,
+        }
     }
 
     /// Names the table.
@@ -83,6 +100,10 @@ impl Spread {
     /// How many nodes the home has.
     pub fn width(&self) -> usize {
         self.home.nodes().len()
+    }
+
+    pub(crate) fn holds_two_copies(&self) -> bool {
+        self.holds_two_copies
     }
 
     pub(crate) fn home(&self) -> &Arc<Members> {

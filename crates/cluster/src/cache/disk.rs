@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::extents::{DiskHolding, Extents, Location};
-use super::reading::{self, READERS};
+use super::reading;
 use super::watchdog::Watchdog;
 use super::writer::{DiskJob, DiskOrder, DiskWriter, Write};
 use super::{CacheStats, DirectFile, PageCache, file};
@@ -154,11 +154,6 @@ impl Disk {
         self.shared.extents.read().locate(object, range, false).filter(|now| now == read_at)?;
         self.hits.fetch_add(1, Relaxed);
         Some(bytes)
-    }
-
-    pub async fn cool(&self, object: ObjectId) {
-        let (shared, places) = (self.shared.clone(), self.shared.extents.read().places_of(object));
-        _ = READERS.spawn_blocking(move || PageCache::evict(&shared.file, &places)).await;
     }
 
     pub fn protect(&self, claimant: ObjectId, objects: Vec<ObjectId>) {

@@ -18,8 +18,6 @@ impl PageCache {
     }
 
     pub fn ask(_: &File, _: u64, _: usize) {}
-
-    pub fn evict(_: &File, _: &[Range<u64>]) {}
 }
 
 pub(super) struct DirectFile;

@@ -139,14 +139,6 @@ impl Extents {
         (found_to == range.end).then_some(location)
     }
 
-    /// The pages that `object` takes, with neighbours joined.
-    pub fn places_of(&self, object: ObjectId) -> Vec<Range<u64>> {
-        let places = self.overlapping(object, 0..u64::MAX).map(|it| it.place..it.place + it.room());
-        places
-            .coalesce(|a, b| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) })
-            .collect()
-    }
-
     /// The parts of `range` that are not held, in order.
     pub fn gaps(&self, object: ObjectId, range: Range<u64>) -> Vec<Range<u64>> {
         let held = self.overlapping(object, range.clone()).flat_map(|it| [it.offset, it.end()]);

@@ -163,13 +163,6 @@ impl NodeCache {
         self.memory.set_capacity(self.memory_bytes.saturating_sub(bytes));
     }
 
-    /// Takes `object` out of the page cache, once it has reached the disk.
-    pub async fn cool(&self, object: ObjectId) {
-        if let Some(disk) = &self.disk {
-            disk.cool(object).await;
-        }
-    }
-
     /// The bytes of objects that the disk can hold. 0 if it is off or unusable, and less while it
     /// refuses writes.
     pub fn disk_capacity(&self) -> u64 {

@@ -68,15 +68,6 @@ impl PageCache {
     pub fn ask(file: &File, place: u64, len: usize) {
         _ = fadvise(file, place, (len as u64).try_into().ok(), Advice::WillNeed);
     }
-
-    /// Waits for the disk, since only pages that it has can go.
-    pub fn evict(file: &File, places: &[Range<u64>]) {
-        _ = file.sync_data();
-        for place in places {
-            let len = (place.end - place.start).try_into().ok();
-            _ = fadvise(file, place.start, len, Advice::DontNeed);
-        }
-    }
 }
 
 impl Presence {

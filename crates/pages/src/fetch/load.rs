@@ -210,7 +210,7 @@ impl PageLoad {
         let shelf = fetcher.shelf.clone();
         fetcher
             .limits
-            .decode(move || self.deliver(stored, &shelf, purpose))
+            .decode(fetcher.turns.as_deref(), move || self.deliver(stored, &shelf, purpose))
             .await
             .unwrap_or_default()
     }

@@ -23,8 +23,8 @@ use kept::CacheView;
 use load::{Flights, LoadedPage};
 use sifts::Sifts;
 use tab::Tab;
-pub use wave::BackgroundThreads;
 use wave::WaveLimits;
+pub use wave::{BackgroundThreads, DecodingTurns};
 
 /// What a sentence or a location takes at most, compressed.
 const SHORT_ROW_BYTES: u64 = 64;
@@ -83,6 +83,7 @@ pub struct Warmed {
 pub struct Fetcher {
     shelf: Arc<CacheView>,
     limits: Arc<WaveLimits>,
+    turns: Option<Arc<dyn DecodingTurns>>,
     joining: Joining,
     races: bool,
     /// Columns that store more than this a row are not warmed.
@@ -118,6 +119,7 @@ impl Fetcher {
         Self {
             shelf: Arc::new(CacheView::new(cache)),
             limits: Arc::new(WaveLimits::new(None)),
+            turns: None,
             joining: Joining::PROMPT,
             races: false,
             warmed_row_bytes: u64::MAX,
@@ -140,6 +142,11 @@ impl Fetcher {
             sifts: Arc::default(),
             ..self.clone()
         }
+    }
+
+    /// The same fetcher, whose loads decode in these `turns` and not in any of their own.
+    pub fn decoding_in(self, turns: Arc<dyn DecodingTurns>) -> Self {
+        Self { turns: Some(turns), ..self }
     }
 
     /// The same fetcher, with another rule for which ranges share a request.

@@ -35,6 +35,12 @@ pub trait BackgroundThreads: Sync {
     fn blocking_threads(&self) -> &Handle;
 }
 
+/// A queue for the cores that a fetch shares with other work.
+pub trait DecodingTurns: Send + Sync {
+    /// Waits for a core, which is the caller's until it drops the outcome.
+    fn take(&self) -> BoxFuture<'_, Box<dyn Send>>;
+}
+
 /// What a node's waves share.
 pub struct WaveLimits {
     usual_kibibytes: Arc<Semaphore>,
@@ -109,11 +115,16 @@ impl WaveLimits {
     }
 
     /// Has such a load `decode` on a thread that may block, once one of the cores is free for it.
+    /// The fetch's own `turns` say when that is, if it has any.
     pub async fn decode<T: Send + 'static>(
         &self,
+        turns: Option<&dyn DecodingTurns>,
         decode: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let _turn = self.decoding_turns.acquire().await;
+        let _turn = match turns {
+            Some(turns) => turns.take().await,
+            None => Box::new(self.decoding_turns.acquire().await),
+        };
         if self.background.is_some() {
             return Some(decode());
         }

@@ -11,11 +11,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
+use lakepin_pages::Fetcher;
 use metrics::{Histogram, histogram};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tracing::Instrument;
 
+use super::decoding::CallDecoding;
 use super::meter::{self, Meter};
 use super::overtime::watched;
 use super::thread_shares::ThreadShares;
@@ -69,6 +71,16 @@ impl Cores {
         let (turn, waited) = self.brief_turns.take(client, meter::query_came()).await;
         waited.inspect(|waited| self.note_wait(*waited));
         watched(Some(turn), search)
+    }
+
+    /// A `fetcher` for the running task. The other lanes decode on threads of their own.
+    pub fn sharing_with(&self, fetcher: Fetcher) -> Fetcher {
+        match meter::current().filter(|meter| meter.priority.lane == Lane::Light) {
+            Some(meter) => {
+                fetcher.decoding_in(Arc::new(CallDecoding::new(self.turns.clone(), meter)))
+            }
+            None => fetcher,
+        }
     }
 
     /// How long the brief search that is next has waited for a core.

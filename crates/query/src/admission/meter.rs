@@ -76,6 +76,11 @@ impl Meter {
         *self.reading.lock()
     }
 
+    /// Notes that work for it on another task has waited for a core.
+    pub(super) fn add_queued(&self, queued: Duration) {
+        self.reading.lock().own.queued += queued;
+    }
+
     /// Begins a stage.
     pub fn enter(self: Arc<Self>, name: &'static str) -> InStage {
         let stage = *self.reading.lock().stage.insert((name, Instant::now()));

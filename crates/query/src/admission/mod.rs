@@ -6,6 +6,7 @@
 //! A light query that runs into [`overtime`] starts again as a heavy one.
 
 pub mod cores;
+mod decoding;
 mod gauges;
 mod lag;
 mod lanes;
@@ -137,17 +138,21 @@ impl Admission {
     ) -> Result<Ticket, QueryError> {
         let (arrived, (admit, admitted)) = (Instant::now(), oneshot::channel());
         let (priority, gauges) = (meter.priority, &self.gauges[meter.priority.lane as usize]);
-        let id = self.state.lock().arrive(priority, admit).map_err(|Refused| {
-            gauges.found_line_full.increment(1);
-            let cause = "this node is full, and this client already has its share of the line";
-            ErrorCode::Overloaded.because(cause)
-        })?;
+        let id = self.state.lock().arrive(priority, admit);
         let (admission, _stage) = (self.clone(), meter.clone().enter(IN_LINE));
         let mut ticket = Ticket { admission, id, shape, meter, began: None, ending: Ending::Other };
-        if timeout_at(until, admitted).await.is_err() {
-            gauges.gave_up_in_line.increment(1);
-            return Err(ErrorCode::Overloaded
-                .because("this node is full, and the query spent half of its deadline in line"));
+        let refusal = match timeout_at(until, admitted).await {
+            Ok(Ok(())) => None,
+            Ok(Err(_)) => {
+                Some((&gauges.found_line_full, "this client already has its share of the line"))
+            }
+            Err(_) => {
+                Some((&gauges.gave_up_in_line, "the query spent half of its deadline in line"))
+            }
+        };
+        if let Some((refusals, cause)) = refusal {
+            refusals.increment(1);
+            return Err(ErrorCode::Overloaded.because(format!("this node is full, and {cause}")));
         }
         gauges.in_line.record(*ticket.began.insert(Instant::now()) - arrived);
         Ok(ticket)
@@ -216,16 +221,15 @@ impl Admission {
 }
 
 impl AdmissionState {
-    fn arrive(
-        &mut self,
-        priority: Priority,
-        admit: oneshot::Sender<()>,
-    ) -> Result<QueryId, Refused> {
+    /// The way to `admit` a query is dropped if it is refused.
+    fn arrive(&mut self, priority: Priority, admit: oneshot::Sender<()>) -> QueryId {
         self.next_id += 1;
-        self.gate.arrive(self.next_id, priority)?;
         self.waiting.insert(self.next_id, admit);
+        if let Err(Refused(id)) = self.gate.arrive(self.next_id, priority) {
+            self.waiting.remove(&id);
+        }
         self.admit_all();
-        Ok(self.next_id)
+        self.next_id
     }
 
     fn leave(&mut self, id: QueryId, bill: &Bill) {

@@ -34,7 +34,7 @@ impl<'a> Inquiry<'a> {
         began: Instant,
     ) -> Self {
         let (mut calls, call) = (peers.calls(None), Call::StoreWait { session });
-        let asked = nodes.unique().map(|node| calls.send(node, &call, None)).count();
+        let asked = nodes.unique().map(|node| calls.send(node, &call, &[])).count();
         Self { calls, asked, long_wait: began.elapsed() / BLAMED_SHARE }
     }
 

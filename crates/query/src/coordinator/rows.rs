@@ -9,7 +9,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
 use lakepin_serving::placement::Placement;
-use lakepin_serving::routing::Routes;
+use lakepin_serving::routing::{Routes, Turn};
 use lakepin_serving::spread::Spread;
 
 use super::dispatch::Dispatch;
@@ -147,7 +147,8 @@ impl RowFetcher<'_> {
                 (false, _) => self.dispatch.deadline,
             },
             yields_from: None,
-            seed: fastrand::u64(..),
+            // The same rows go to the same side, which may still have them.
+            seed: u128::from_le_bytes(ObjectId::derived(&addresses[0].0).0) as u64,
         };
         let skip = |file, reason| Skipped {
             segment: None,
@@ -178,8 +179,12 @@ impl Routes for FileRoutes {
         self.placement.is_starting()
     }
 
-    fn has_owned(&self, file: u32, node: NodeId) -> bool {
-        self.placement.has_owned(self.files[file as usize], node)
+    fn second_turn(&self, file: u32) -> Option<Turn> {
+        self.placement.second_turn(self.files[file as usize])
+    }
+
+    fn is_likely_warm(&self, file: u32, node: NodeId) -> bool {
+        self.placement.is_likely_warm(self.files[file as usize], node)
     }
 
     fn may_read(&self, file: u32, node: NodeId) -> bool {

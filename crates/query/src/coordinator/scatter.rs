@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use futures::future::OptionFuture;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Routes, View};
+use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Routes, Turn, View};
 use lakepin_serving::spread::Spread;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
@@ -57,8 +57,12 @@ impl<R: Routes> Routes for Resuming<R> {
         self.routes.is_starting()
     }
 
-    fn has_owned(&self, item: u32, node: NodeId) -> bool {
-        self.routes.has_owned(item, node)
+    fn second_turn(&self, item: u32) -> Option<Turn> {
+        self.routes.second_turn(item)
+    }
+
+    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
+        self.routes.is_likely_warm(item, node)
     }
 
     fn may_read(&self, item: u32, node: NodeId) -> bool {
@@ -116,7 +120,7 @@ pub async fn scatter<T: DeserializeOwned>(
     while !round.is_done() {
         let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
-            under_way.send(next.node, &call(next.items, next.may_decline), next.detour);
+            under_way.send(next.node, &call(next.items, next.may_decline), next.spare);
             replies.push(None);
             callees.push(next.node);
             stall = None;

@@ -77,8 +77,8 @@ impl Routes for StripeRoutes {
         self.placement.is_starting()
     }
 
-    fn has_owned(&self, stripe: u32, node: NodeId) -> bool {
-        self.placement.has_owned(self.first_copy(stripe), node)
+    fn is_likely_warm(&self, stripe: u32, node: NodeId) -> bool {
+        self.placement.is_likely_warm(self.first_copy(stripe), node)
     }
 
     fn may_read(&self, stripe: u32, node: NodeId) -> bool {

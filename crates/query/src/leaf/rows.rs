@@ -57,10 +57,11 @@ impl Searcher {
         is_late: bool,
     ) -> Result<Bytes> {
         let projection = version.projection(columns)?;
-        let fetcher = &self.fetchers[meter::priority().lane as usize];
-        let fetcher = if is_read_once { &fetcher.clone().reading_once() } else { fetcher };
+        let fetcher = self.fetchers[meter::priority().lane as usize].clone();
+        let fetcher = self.admission.cores.sharing_with(fetcher);
+        let fetcher = if is_read_once { fetcher.reading_once() } else { fetcher };
         let races = is_late && version.objects.ranges.is_at_ease();
-        let fetcher = if races { &fetcher.clone().racing() } else { fetcher };
+        let fetcher = &if races { fetcher.racing() } else { fetcher };
         let held = Mutex::new((0, Vec::new()));
         let meter = |more: usize| -> Result<()> {
             let (bytes, taken) = &mut *held.lock();

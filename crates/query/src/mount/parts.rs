@@ -75,10 +75,15 @@ impl PlacedParts {
         previous: impl FnOnce() -> Option<Arc<Placement>>,
     ) -> Arc<Placement> {
         let mut placement = self.placement.lock();
-        placement.take_if(|placement| !Arc::ptr_eq(placement.members(), members));
+        // Only its own knows who has begun to copy the parts that no served version has.
+        let own = placement.take_if(|placement| !Arc::ptr_eq(placement.members(), members));
         let place = || {
             let weights = self.list.iter().map(|part| (part.id(), part.weight()));
-            Arc::new(Placement::on(spread(), &weights.collect_vec(), previous().as_deref()))
+            Arc::new(Placement::on(
+                spread(),
+                &weights.collect_vec(),
+                own.or_else(previous).as_deref(),
+            ))
         };
         placement.get_or_insert_with(place).clone()
     }

@@ -15,10 +15,6 @@ use crate::admission::cores;
 use crate::failure::Result;
 use crate::mount::{Objects, Part, shards_at_once};
 
-/// A spare copy of this size leaves the page cache to those in use. A smaller one is not worth the
-/// wait for the disk.
-const COOLED_BYTES: u64 = 32 << 20;
-
 /// Names a job in every plan.
 pub type ChoreKey = (Lane, ObjectId);
 
@@ -108,16 +104,8 @@ impl Missing {
                 }
                 part.mount_first_blocks(&objects).await
             }),
-            Chore::Copy(objects, wanted @ WantedObject { object, .. }, role) => {
-                Box::pin(async move {
-                    sources.copy(&objects, &wanted).await?;
-                    if matches!(role, Role::StandsBy | Role::WillStandBy)
-                        && object.size() >= COOLED_BYTES
-                    {
-                        objects.ranges.cache.cool(object.id).await;
-                    }
-                    Ok(())
-                })
+            Chore::Copy(objects, wanted, _) => {
+                Box::pin(async move { sources.copy(&objects, &wanted).await })
             }
             Chore::LoadSigns(signs) => signs.load().boxed(),
             Chore::MountPageMaps(files, _) => files.mount_page_maps(sources, urgency).boxed(),

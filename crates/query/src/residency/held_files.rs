@@ -89,7 +89,7 @@ impl HeldFiles {
             let (files, has_moved) =
                 known.remove(&id).unwrap_or_else(|| (new(), !is_new && !role.is_future()));
             let can_wait = role > Role::StandsIn;
-            let role = if role < Role::StandsBy { Role::Answers } else { Role::StandsBy };
+            let role = if role < Role::JoinsIn { Role::Answers } else { Role::StandsBy };
             let (urgency, column_bytes) =
                 (Urgency::of(false, is_new), files.column_bytes(self.bytes_per_row));
             let page_maps_id = files.page_maps_id();

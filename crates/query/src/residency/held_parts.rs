@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{LifeStage, NodeCache, NodeId};
-use lakepin_serving::residency::{Asked, Detours, Holding, Role, Tense, Urgency, Want};
+use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
 use lakepin_serving::routing::Routes;
 use lakepin_version::SegmentEntry;
 use strum::VariantArray;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
+use super::share::TakenCalls;
 use super::sources::WantedObject;
 use crate::mount::{MountedSegment, Objects, OpenFile, Part, PartKind, Pin, Version};
 
@@ -41,6 +42,7 @@ struct Stake {
     is_further_copy: bool,
     /// Whether the node is to copy it, if it is new.
     is_receiver: bool,
+    takes_turns: bool,
 }
 
 pub struct HeldParts {
@@ -55,6 +57,8 @@ pub struct HeldParts {
     shard_pins: Vec<Pin>,
     /// The objects that the last plan has room for.
     granted: HashSet<ObjectId>,
+    /// Those that it has none for.
+    roomless: HashSet<ObjectId>,
     /// The objects that some plan has put on the disk, and when a later one last had no room for each.
     copied: HashMap<ObjectId, Option<Instant>>,
     signs: HeldSigns,
@@ -62,7 +66,7 @@ pub struct HeldParts {
 
 impl HeldParts {
     pub fn new(objects: Arc<Objects>) -> Self {
-        let (pins, shard_pins, granted, copied, signs) = Default::default();
+        let (pins, shard_pins, granted, roomless, copied, signs) = Default::default();
         Self {
             objects,
             parts: Vec::new(),
@@ -70,6 +74,7 @@ impl HeldParts {
             pins,
             shard_pins,
             granted,
+            roomless,
             copied,
             signs,
         }
@@ -80,8 +85,7 @@ impl HeldParts {
         &mut self,
         newest: &Version,
         leaving: Option<&Version>,
-        asked: &HashMap<ObjectId, Asked>,
-        detours: &Detours<ObjectId>,
+        TakenCalls { needed: asked, spare }: &TakenCalls,
         replicates: bool,
     ) -> impl Iterator<Item = Want> {
         let (cache, now) = (&self.objects.ranges.cache, Instant::now().into_std());
@@ -99,9 +103,12 @@ impl HeldParts {
             [(newest, Tense::Current)].into_iter().chain(leaving.zip(Some(Tense::Leaving)));
         let shares = versions.flat_map(|(version, tense)| share_of(version, tense));
         // When all nodes start, a copy that began again as a missed one would only take from the others.
-        let is_starting = self.starts_with_all();
+        let (is_starting, cluster) = (self.starts_with_all(), &self.objects.peers.cluster);
+        let is_joining = cluster.stage() == LifeStage::Joining;
+        let is_sought = |part| spare.get(&part).is_some_and(|calls| calls.is_recent(now));
         let roles = shares.filter_map(|stake| {
-            let Stake { part, rank, tense, route, is_further_copy, is_receiver } = stake;
+            let Stake { part, rank, tense, route, is_further_copy, is_receiver, takes_turns } =
+                stake;
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
@@ -119,11 +126,10 @@ impl HeldParts {
                 true => Role::of_further_copy(rank, tense),
                 false => Role::of(rank, tense, asked.is_some(), 2 * held() > bytes),
             };
-            let is_silent =
-                |node: &NodeId| self.objects.peers.cluster.suspect_since(*node).is_some();
-            let is_next = || route.iter().take(rank).all(is_silent);
-            let role = Role::of_receiver(role, tense, is_receiver, is_next);
-            let role = Role::of_sought(role, detours.need(id, now))?;
+            let is_next = || route.iter().take(rank).all(|node| cluster.is_suspect(*node));
+            let role = Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next);
+            let role = Role::at_least_second(role, is_sought(id))?;
+            let urgency = urgency.of_copy(role, takes_turns || is_joining, is_sought(id));
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -134,16 +140,13 @@ impl HeldParts {
         self.parts = roles
             .sorted_by_key(|(_, role, urgency, _)| (*role != Role::WillAnswer, *role, *urgency))
             .collect();
-        let is_joining = self.objects.peers.cluster.stage() == LifeStage::Joining;
         let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
             let old_objects = &old_objects;
-            let is_sought = detours.miss(part.id(), now);
             let wanted = move |object: ObjectRef| {
                 // A version waits only for the objects that it adds.
                 let can_wait = old_objects.contains(&object.id);
                 let urgency =
                     if can_wait && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
-                let urgency = urgency.of_copy(role, is_joining, is_sought);
                 let is_shard = matches!(part, Part::Stripe(it) if it.shards.contains(&object));
                 (
                     WantedObject {
@@ -159,7 +162,10 @@ impl HeldParts {
             part.copied().into_iter().map(wanted)
         });
         self.wanted = objects.unique_by(|(wanted, _)| wanted.object.id).collect();
-        let used = self.parts.iter().filter_map(|(part, ..)| Some((part, asked.get(&part.id())?)));
+        let calls = |part: &Part| {
+            asked.get(&part.id()).or_else(|| spare.get(&part.id()).filter(|it| !it.was_cold))
+        };
+        let used = self.parts.iter().filter_map(|(part, ..)| Some((part, calls(part)?)));
         let rates = used.flat_map(|(part, asked)| {
             part.copied().into_iter().map(|object| (object, asked.calls_per_second(now)))
         });
@@ -170,11 +176,13 @@ impl HeldParts {
         })
     }
 
-    /// The segments that it has just wanted, apart from spare copies.
+    /// The segments whose files the node has a use for, of those that it has just wanted. The files of a
+    /// spare copy wait for that, and so for idle time.
     pub fn segments(&self) -> impl Iterator<Item = (&SegmentEntry, Role)> {
-        self.parts.iter().filter_map(|(part, role, ..)| match part {
-            Part::Segment(entry) if *role != Role::HasCopy => Some((entry, *role)),
-            _ => None,
+        self.parts.iter().filter_map(move |&(ref part, role, urgency, _)| {
+            let Part::Segment(entry) = part else { return None };
+            let waits = urgency >= Urgency::Sought && self.lacks_planned(entry.segment);
+            (role != Role::HasCopy && !waits).then_some((entry, role))
         })
     }
 
@@ -186,7 +194,6 @@ impl HeldParts {
         missing: &mut Vec<Missing>,
     ) -> bool {
         let (mut protected, mut evicted, mut fits) = (Vec::new(), Vec::new(), true);
-        let is_joining = self.objects.peers.cluster.stage() == LifeStage::Joining;
         for (&mut (ref mut wanted, role), (granted, for_peers)) in
             self.wanted.iter_mut().zip(grants.tuples())
         {
@@ -201,8 +208,7 @@ impl HeldParts {
                 *at
             });
             // It waits even if it is sought, or else an overload would copy it again and again.
-            let is_spare = urgency.of_copy(role, is_joining, false) == Urgency::Spare;
-            let can_wait = (is_spare || role == Role::Replicates)
+            let can_wait = (matches!(role, Role::StandsBy | Role::Replicates) && urgency.yields())
                 && displaced_at.is_some_and(|at| at.elapsed() < DISPLACED_FOR);
             if role == Role::HasCopy {
                 evicted.extend((granted == 0).then_some(object.id));
@@ -221,6 +227,8 @@ impl HeldParts {
         self.objects.ranges.are_all_copying.store(are_all_copying, Relaxed);
         protected.iter().for_each(|object| _ = self.copied.entry(*object).or_default());
         self.granted = protected.iter().copied().collect();
+        let wanted = self.wanted.iter().map(|(wanted, _)| wanted.object.id);
+        self.roomless = wanted.filter(|object| !self.granted.contains(object)).collect();
         self.objects.protect(protected);
         self.objects.ranges.cache.forget_objects(evicted);
         fits
@@ -313,6 +321,11 @@ impl HeldParts {
         copies.filter(|_| !self.objects.ranges.cache.is_disk_late()).cloned().collect()
     }
 
+    /// Whether it has yet to copy an `object` that has room, or that no plan has seen.
+    fn lacks_planned(&self, object: ObjectRef) -> bool {
+        !self.roomless.contains(&object.id) && !self.objects.ranges.has_copy(object)
+    }
+
     fn starts_with_all(&self) -> bool {
         let cluster = &self.objects.peers.cluster;
         cluster.stage() == LifeStage::Joining
@@ -377,6 +390,7 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let first = first_copy(version.parts(kind), index);
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
             let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
+            let takes_turns = placement.takes_turns(index, rank);
             let tense = match tense {
                 _ if PartKind::served().contains(&kind) => tense,
                 Tense::Current if kind == PartKind::ComingStripe || version.announces(&part) => {
@@ -384,7 +398,8 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
                 }
                 _ => continue,
             };
-            let stake = Stake { part, rank, tense, route, is_further_copy, is_receiver };
+            let stake =
+                Stake { part, rank, tense, route, is_further_copy, is_receiver, takes_turns };
             let companions = version.companions(&stake.part).into_iter();
             share.extend(companions.map(|part| Stake { part, ..stake.clone() }));
             share.push(stake);

@@ -1,4 +1,4 @@
-//! The signs of the segments that a node answers for. They are loaded ahead of time, as far as
+//! The signs of the segments that a node answers for, alone or in turns. They are loaded ahead of time, as far as
 //! they fit, and nothing evicts them.
 
 use std::future::ready;
@@ -43,10 +43,7 @@ impl HeldSigns {
     ) {
         let mut known = std::mem::take(&mut self.0);
         let answered = parts.filter_map(|(part, role)| match (part, role) {
-            (
-                Part::Segment(entry),
-                Role::Answers | Role::TakesOver | Role::WillAnswer | Role::Replicates,
-            ) => Some((part, entry, role)),
+            (Part::Segment(entry), role) if role != Role::HasCopy => Some((part, entry, role)),
             _ => None,
         });
         // What is held goes first among equals, so that a plan does not undo the last one.

@@ -50,8 +50,7 @@ impl Holdings {
         served.inspect(|version| version.remember_owners());
         let leaving = served.filter(|_| next.is_some());
         let replicates = self.share.replica.lock().is_needed(Instant::now().into_std());
-        let (asked, detours) = (self.share.lately_asked(), self.share.recent_detours());
-        wants.extend(self.parts.wants(newest, leaving, &asked, &detours, replicates));
+        wants.extend(self.parts.wants(newest, leaving, &self.share.recent_calls(), replicates));
         wants.extend(self.files.wants(newest, leaving, self.parts.segments()));
         true
     }

@@ -8,8 +8,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_serving::residency::{Asked, Demand, Detours};
-use lakepin_serving::routing::Detour;
+use lakepin_serving::residency::{Asked, Demand};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
@@ -25,10 +24,8 @@ const LONGEST_START: Duration = Duration::from_secs(10);
 pub struct NodeShare {
     pub(super) objects: Arc<Objects>,
     pub(super) versions: Mutex<Versions>,
-    /// The parts that this node has lately taken calls for. It keeps them even if their owners change.
-    asked: Mutex<HashMap<ObjectId, Asked>>,
+    calls: Mutex<TakenCalls>,
     pub(super) replica: Mutex<Demand>,
-    detours: Mutex<Detours<ObjectId>>,
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
@@ -46,9 +43,24 @@ pub struct NodeShare {
 
 /// How much a caller depends on this node.
 #[derive(Clone, Copy)]
-pub struct Need {
+pub struct Need<'a> {
     pub may_decline: bool,
-    pub detour: Option<Detour>,
+    /// The offsets of the call's items that a node with a better claim has too, in order.
+    pub spare: &'a [u32],
+}
+
+impl Need<'_> {
+    fn is_spare(self, offset: usize) -> bool {
+        self.spare.binary_search(&(offset as u32)).is_ok()
+    }
+}
+
+/// The parts that a node has lately taken calls for. It keeps them even if their owners change.
+#[derive(Clone, Default)]
+pub(super) struct TakenCalls {
+    pub needed: HashMap<ObjectId, Asked>,
+    /// Those that another node could answer too, even if they were declined. They displace nothing.
+    pub spare: HashMap<ObjectId, Asked>,
 }
 
 /// What the last plan has made of the disk.
@@ -81,9 +93,8 @@ impl NodeShare {
         Self {
             objects,
             versions: Mutex::default(),
-            asked: Mutex::default(),
+            calls: Mutex::default(),
             replica: Mutex::default(),
-            detours: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
             can_answer: AtomicBool::new(false),
@@ -130,8 +141,8 @@ impl NodeShare {
     /// Whether queries are being answered from this node's copies.
     pub fn is_relied_on(&self) -> bool {
         let now = Instant::now().into_std();
-        let relieves_others = self.detours.lock().are_answered(now);
-        relieves_others || self.asked.lock().values().any(|asked| asked.is_relied_on(now))
+        let TakenCalls { needed, spare } = &*self.calls.lock();
+        needed.values().chain(spare.values()).any(|calls| calls.is_relied_on(now))
     }
 
     pub fn stock_of(&self, object: ObjectRef) -> Stock {
@@ -182,7 +193,7 @@ impl NodeShare {
         version: &Version,
         kind: PartKind,
         indexes: &[u32],
-        Need { may_decline, detour }: Need,
+        need: Need,
     ) -> Result<bool> {
         if let Some(refusal) = self.overtaxed() {
             return Err(refusal.into());
@@ -197,12 +208,10 @@ impl NodeShare {
         if !parts.is_empty() && version.seats_this_node() {
             self.note_asked_as_replica(at);
         }
-        if may_decline {
+        if need.may_decline {
             let cold = parts.iter().filter(|(.., is_cold)| *is_cold);
-            for (part, detour) in cold.clone().filter_map(|(_, part, ..)| Some((part, detour?))) {
-                if self.detours.lock().note_declined(part.id(), detour, at.into_std()) {
-                    self.replan.notify_one();
-                }
+            for (_, part, calls, _) in cold.clone().filter(|(offset, ..)| need.is_spare(*offset)) {
+                self.note_calls(part, *calls, true, true, at);
             }
             let roomless = cold.clone().filter(|(_, part, ..)| self.lacks_room_for(part));
             match roomless.map(|(offset, ..)| *offset).collect_vec() {
@@ -212,24 +221,23 @@ impl NodeShare {
         }
         let is_cold = parts.iter().any(|(.., is_cold)| *is_cold);
         for (offset, part, calls, was_cold) in parts {
-            if detour.is_some() && !was_cold {
-                self.detours.lock().note_answered(part.id(), at.into_std());
-            }
-            let (id, mut asked) = (part.id(), self.asked.lock());
-            let earlier = asked.get(&id).copied();
-            if !Asked::counts(earlier, detour, at.into_std()) {
-                continue;
-            }
             if !was_cold {
                 recent.note_warm(indexes[offset], at);
             }
-            let again = Asked::again(earlier, calls, at.into_std(), was_cold);
-            asked.insert(id, again);
-            if again.is_news(earlier) {
-                self.replan.notify_one();
-            }
+            self.note_calls(part, calls, was_cold, need.is_spare(offset), at);
         }
         Ok(is_cold)
+    }
+
+    fn note_calls(&self, part: &Part, calls: u32, was_cold: bool, is_spare: bool, at: Instant) {
+        let (id, mut taken) = (part.id(), self.calls.lock());
+        let asked = if is_spare { &mut taken.spare } else { &mut taken.needed };
+        let earlier = asked.get(&id).copied();
+        let again = Asked::again(earlier, calls, at.into_std(), was_cold);
+        asked.insert(id, again);
+        if again.is_news(earlier) {
+            self.replan.notify_one();
+        }
     }
 
     fn lacks_room_for(&self, part: &Part) -> bool {
@@ -253,19 +261,20 @@ impl NodeShare {
         if !need.may_decline {
             return Ok(());
         }
-        let lacks_columns = |segment: &Part| {
+        let lacks_columns = |segment: &Part, is_spare| {
             let planned = self.planned.lock();
             match planned.as_ref().and_then(|it| it.columns.get(&segment.id())) {
                 Some(Stock::Whole) => false,
                 Some(Stock::Coming) if self.objects.peers.cluster.members().is_serving() => true,
-                _ => need.detour.is_some(),
+                _ => is_spare,
             }
         };
-        let is_cold = |rows: &FileRows| {
+        let is_cold = |(offset, rows): (usize, &FileRows)| {
+            let segment = version.part(PartKind::Segment, rows.segment);
             version.waves_to_file(rows.segment, &rows.file) > 0
-                || version.part(PartKind::Segment, rows.segment).is_ok_and(lacks_columns)
+                || segment.is_ok_and(|it| lacks_columns(it, need.is_spare(offset)))
         };
-        self.decline(files.iter().positions(is_cold), Failure::Cold)
+        self.decline(files.iter().enumerate().positions(is_cold), Failure::Cold)
     }
 
     /// Fails if this node has lost the store, or if the items at some offsets of the call are `cold`.
@@ -284,16 +293,12 @@ impl NodeShare {
         Err(failure)
     }
 
-    pub(super) fn lately_asked(&self) -> HashMap<ObjectId, Asked> {
-        let mut asked = self.asked.lock();
-        asked.retain(|_, asked| asked.is_in_use(Instant::now().into_std()));
-        asked.clone()
-    }
-
-    pub(super) fn recent_detours(&self) -> Detours<ObjectId> {
-        let mut detours = self.detours.lock();
-        detours.sweep(Instant::now().into_std());
-        detours.clone()
+    pub(super) fn recent_calls(&self) -> TakenCalls {
+        let (taken, now) = (&mut *self.calls.lock(), Instant::now().into_std());
+        for asked in [&mut taken.needed, &mut taken.spare] {
+            asked.retain(|_, asked| asked.is_in_use(now));
+        }
+        taken.clone()
     }
 
     fn change(self: &Arc<Self>, change: impl FnOnce(&mut Versions)) {

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::cpu_usage::CpuUsage;
 use crate::calls::{Peers, reply_of_size};
 use crate::failure::{Failure, Result};
 use crate::mount::{COPY_CHUNK_BYTES, Objects, mount_shard};
@@ -37,8 +38,9 @@ pub struct Sources {
     /// Its line is that of the reads which wait for their turns.
     pace: tokio::sync::Mutex<ReadPace>,
     peer_turns: [Semaphore; URGENCIES],
-    /// When the copies of each urgency may go on.
-    resume_at: Mutex<[Instant; URGENCIES]>,
+    /// When the copies of each urgency may go on. Its line is that of their chunks.
+    resume_at: [tokio::sync::Mutex<Instant>; URGENCIES],
+    usage: CpuUsage,
 }
 
 /// An object to copy.
@@ -92,7 +94,8 @@ impl Sources {
             peers,
             pace: ReadPace::new(Instant::now().into_std()).into(),
             peer_turns: std::array::from_fn(|_| Semaphore::new(PEER_CHUNKS_AT_ONCE)),
-            resume_at: Mutex::new([Instant::now(); URGENCIES]),
+            resume_at: std::array::from_fn(|_| Instant::now().into()),
+            usage: CpuUsage::default(),
         })
     }
 
@@ -234,13 +237,10 @@ impl Sources {
     async fn turn_for(&self, bytes: u64, &WantedObject { urgency, ref route, .. }: &WantedObject) {
         let cluster = &self.peers.cluster;
         if urgency.is_paced(&cluster.members(), route[0] == cluster.me()) {
-            let turn = {
-                let next = &mut self.resume_at.lock()[urgency as usize];
-                let turn = Instant::now().max(*next);
-                *next = turn + urgency.least_time(bytes, cluster.size().cores, cluster.stage());
-                turn
-            };
-            sleep_until(turn).await;
+            let mut resume_at = self.resume_at[urgency as usize].lock().await;
+            sleep_until(*resume_at).await;
+            let (cores, busy_cores) = (cluster.size().cores, self.usage.busy_cores());
+            *resume_at = Instant::now() + urgency.least_time(bytes, cores, busy_cores);
         }
     }
 

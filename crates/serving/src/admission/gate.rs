@@ -24,9 +24,9 @@ const MOST_TO_A_PLACE: usize = 64;
 /// Names a query. A later query has a higher number.
 pub type QueryId = u64;
 
-/// The client already has its share of a full line.
+/// This query has no place in line, since its client already has its share of a full one.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Refused;
+pub struct Refused(pub QueryId);
 
 /// The admission of one node.
 pub struct Gate {
@@ -90,25 +90,23 @@ impl Gate {
         }
     }
 
-    /// Puts a query in line. This is the only moment at which one is refused, so a refusal takes no time.
+    /// Puts a query in line. If that is full, it refuses this query, or else one that this takes the place of.
     pub fn arrive(&mut self, id: QueryId, priority: Priority) -> Result<(), Refused> {
         let Priority { client, lane } = priority;
         let line = &mut self.lines[lane as usize];
-        let window = lane.fewest_waiting().max(line.window.size());
-        let is_stuck = match lane {
-            Lane::Light => line.window.is_congested() && line.stood_for >= BURST_WINDOWS * window,
-            Lane::Heavy => line.window.is_congested(),
-            Lane::Bulk => false,
-        };
-        // It then holds one window's worth, so waiting doubles a query's time at most.
-        let longest = if is_stuck { window } else { MOST_WAITING };
-        if line.waiting >= longest && line.has_share_of(client, longest) {
-            return Err(Refused);
+        // One window's worth is enough to keep the cores full.
+        let longest = if line.is_stuck() { line.short_length() } else { MOST_WAITING };
+        let is_full = line.waiting >= longest && line.has_share_of(client, longest);
+        let oldest = line.clients.get(&client).and_then(|it| it.waiting.first().copied());
+        let displaced = oldest.filter(|_| is_full && line.serves_newest());
+        if is_full && displaced.is_none() {
+            return Err(Refused(id));
         }
         line.waiting += 1;
         line.change(client, |share| _ = share.waiting.insert(id));
         self.queries.insert(id, priority);
-        Ok(())
+        displaced.inspect(|displaced| self.leave(*displaced, &Bill::default()));
+        displaced.map(Refused).map_or(Ok(()), Err)
     }
 
     /// The next query that may start. Call it until there is none, after each arrival and departure.
@@ -165,6 +163,26 @@ impl LaneQueue {
         }
     }
 
+    /// Whether more queries keep coming than the cores can take.
+    fn is_stuck(&self) -> bool {
+        match self.lane {
+            Lane::Light => {
+                self.window.is_congested() && self.stood_for >= BURST_WINDOWS * self.short_length()
+            }
+            Lane::Heavy => self.window.is_congested(),
+            Lane::Bulk => false,
+        }
+    }
+
+    /// Some queries are then refused in any order, and in that of their arrival all others would be late.
+    fn serves_newest(&self) -> bool {
+        self.lane == Lane::Light && self.is_stuck()
+    }
+
+    fn short_length(&self) -> usize {
+        self.lane.fewest_waiting().max(self.window.size())
+    }
+
     /// Whether `client` has its part of so many `places`, which the clients that wait share equally.
     fn has_share_of(&self, client: ClientId, places: usize) -> bool {
         let (own, to_a_place) = match self.clients.get(&client) {
@@ -190,12 +208,14 @@ impl LaneQueue {
         if !has_room || self.running >= self.lane.most_running() {
             return None;
         }
+        let next =
+            if self.serves_newest() { *self.clients[&client].waiting.last()? } else { oldest };
         (self.waiting, self.running) = (self.waiting - 1, self.running + 1);
         self.change(client, |share| {
-            share.waiting.remove(&oldest);
+            share.waiting.remove(&next);
             share.running += 1;
         });
-        Some(oldest)
+        Some(next)
     }
 
     /// A client that runs nothing, or less than half of what another does by cost, does not wait for those

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::Members;
 
+use super::sides::{Side, sides_of};
 use super::{Nodes, OWNERS};
 
 /// How far above the mean a node's load may rise before a part passes it over. Less slack balances
@@ -17,6 +18,7 @@ const TOTAL_BITS: u32 = 5;
 pub(super) struct Loads<'a> {
     members: &'a Members,
     zones: Vec<Option<u32>>,
+    sides: Vec<Side>,
     /// One node's even share of one copy of all parts.
     share: f64,
     unplaced: f64,
@@ -38,6 +40,7 @@ impl<'a> Loads<'a> {
         let spans_zones = sizes.len() > OWNERS && sizes.values().all(|size| 2 * size <= nodes);
         Self {
             members,
+            sides: sides_of(members, &zones),
             zones,
             inherited: spans_zones.then(HashMap::default),
             share: unplaced / nodes as f64,
@@ -67,7 +70,7 @@ impl<'a> Loads<'a> {
         let choose = |shares, load: &dyn Fn(u32) -> f64, taken: &[u32]| {
             let is_full = |node| self.held[node as usize] > self.bound(OWNERS as f64, weight);
             let has_room = |node| !is_full(node) && load(node) <= self.bound(shares, weight);
-            let burden = |node| (is_full(node), self.led[node as usize] + load(node));
+            let burden = |node| (load(node), self.led[node as usize]);
             let best = self.best_with(id, ranking, has_room, taken);
             best.unwrap_or_else(|| self.least_by(burden, taken))
         };
@@ -114,10 +117,21 @@ impl<'a> Loads<'a> {
         owners
     }
 
-    /// Whether `node` would outlive a failure of any of `owners`.
-    pub fn is_apart(&self, node: u32, owners: &[u32]) -> bool {
-        let zone = self.zones[node as usize];
-        owners.iter().all(|it| *it != node && (zone.is_none() || zone != self.zones[*it as usize]))
+    /// Whether `node` would fail together with one of `owners`, and whether it is on the side of one.
+    pub fn clashes(&self, node: u32, owners: &[u32]) -> (bool, bool) {
+        let (zone, side) = (self.zones[node as usize], self.side(node));
+        let shares_fate =
+            |it: &u32| *it == node || zone.is_some() && zone == self.zones[*it as usize];
+        let shares_side = |it: &u32| side != Side::Both && side == self.side(*it);
+        (owners.iter().any(shares_fate), owners.iter().any(shares_side))
+    }
+
+    pub fn side(&self, node: u32) -> Side {
+        self.sides[node as usize]
+    }
+
+    fn is_apart(&self, node: u32, owners: &[u32]) -> bool {
+        self.clashes(node, owners) == (false, false)
     }
 
     /// The node with the least `load` that is apart from those that are `taken`.

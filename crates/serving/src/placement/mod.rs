@@ -2,12 +2,15 @@
 //!
 //! Owners follow from the members and the parts alone, so every node computes the same ones. A part
 //! goes to the nodes that rank highest for it, unless earlier parts have filled them. This is
-//! rendezvous hashing with bounded loads. The second owner lies in another zone than the first.
+//! rendezvous hashing with bounded loads. The two owners lie in different zones, and on different
+//! [`sides`] of the table's home. They take turns, so both are always warm.
 //!
 //! The one exception follows a loss of nodes. The others then have the least room and time to move
-//! parts among themselves, so the owners that are left stay, until some node joins or begins to leave.
+//! parts among themselves. So the lost nodes keep their places until some node joins or begins to leave,
+//! and others only stand in for them.
 
 mod loads;
+mod sides;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +23,7 @@ use lakepin_cluster::{LifeStage, Members, NodeId};
 
 use crate::owners::LONGEST_ROUTE;
 pub use crate::owners::OWNERS;
-use crate::routing::Routes;
+use crate::routing::{Routes, Turn};
 use crate::spread::Spread;
 use loads::Loads;
 
@@ -43,6 +46,8 @@ pub struct Placement {
     parts: Vec<Placed>,
     /// The parts on the seats of a group, if there are groups.
     on_seats: Option<Box<Self>>,
+    /// The parts on the members from before some were lost, if any were.
+    before_loss: Option<Box<Self>>,
     is_starting: bool,
 }
 
@@ -53,8 +58,10 @@ struct Placed {
     route: Nodes<LONGEST_ROUTE>,
     /// How many at the start of the route are or were owners.
     ever_owners: usize,
-    /// How many at its start have been owners since before nodes were lost, if any were lost.
+    /// How many at its start would be owners without a loss of nodes too, if there has been one.
     survivors: Option<usize>,
+    /// The rounds that ask the second owner first, if it can be expected to have a copy.
+    second_turn: Option<Turn>,
 }
 
 /// What has become of the nodes of an earlier placement.
@@ -88,16 +95,6 @@ impl Placed {
     fn former_owners(&self) -> &[u32] {
         &self.route[..self.ever_owners]
     }
-
-    /// The owners that keep their places after a `change`, as far as they are still there.
-    fn staying_owners(&self, change: MemberChange) -> Option<&[u32]> {
-        let count = match change {
-            MemberChange::None => self.survivors?,
-            MemberChange::Loss => self.survivors.unwrap_or(OWNERS.min(self.ever_owners)),
-            MemberChange::Other => return None,
-        };
-        Some(&self.route[..count])
-    }
 }
 
 impl Placement {
@@ -118,6 +115,13 @@ impl Placement {
         let established = established.map(|spread| Self::on(spread, parts, None));
         let change =
             previous.map_or(MemberChange::Other, |it| MemberChange::between(&it.spread, &spread));
+        let before_loss = previous.and_then(|previous| match change {
+            MemberChange::None => previous.before_loss.as_deref(),
+            MemberChange::Loss => Some(previous.before_loss.as_deref().unwrap_or(previous)),
+            MemberChange::Other => None,
+        });
+        let before_loss =
+            before_loss.map(|it| Box::new(Self::on(it.spread.clone(), parts, Some(it))));
         // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
         let still_warm = |nodes: &[u32], then: &Arc<Members>| -> Nodes<LONGEST_ROUTE> {
             let index = |node: &u32| match are_same_members && Arc::ptr_eq(then, before) {
@@ -134,12 +138,17 @@ impl Placement {
                 Some(known) if are_same_members => known.ranking.clone(),
                 _ => members.ranking(id, RANKING_LENGTH).map(|node| node as u32).collect(),
             };
-            let staying = known.and_then(|known| known.staying_owners(change));
-            let mut route = still_warm(staying.unwrap_or_default(), before);
-            let survivors = staying.map(|_| route.len());
+            let staying = before_loss.as_ref().map(|it| {
+                let route = &it.parts[index].route;
+                still_warm(&route[..OWNERS.min(route.len())], &it.members)
+            });
+            let survivors = staying.as_ref().map(Nodes::len);
+            let mut route = staying.unwrap_or_default();
             let mut assigned = loads.assign(id, weight.max(1) as f64, &ranking);
-            assigned.sort_by_key(|node| !loads.is_apart(*node, &route));
+            assigned.sort_by_key(|node| loads.clashes(*node, &route));
             extend(&mut route, assigned.iter().copied(), OWNERS);
+            let is_whole = spread.holds_two_copies() && survivors.is_none_or(|it| it == OWNERS);
+            let second_turn = is_whole.then(|| second_turn(&route, members, &loads)).flatten();
             let former = match (known, &established) {
                 (Some(known), _) => still_warm(known.former_owners(), before),
                 (None, Some(it)) => still_warm(it.parts[index].former_owners(), &it.members),
@@ -149,7 +158,7 @@ impl Placement {
             let ever_owners = route.len();
             let others = ranking.iter().take(STAND_INS).chain(&assigned);
             extend(&mut route, others.copied(), LONGEST_ROUTE);
-            Placed { id, ranking, route, ever_owners, survivors }
+            Placed { id, ranking, route, ever_owners, survivors, second_turn }
         };
         let on_seats = spread.has_groups().then(|| {
             Box::new(Self::new(
@@ -162,6 +171,7 @@ impl Placement {
             members: members.clone(),
             parts: parts.iter().enumerate().map(place).collect(),
             on_seats,
+            before_loss,
             is_starting: !spread.members().is_serving(),
             spread,
         }
@@ -180,6 +190,11 @@ impl Placement {
     /// The nodes that the parts are placed on.
     pub fn home(&self) -> &[NodeId] {
         self.members.nodes()
+    }
+
+    /// Whether the node at `rank` on the route of the part at `index` has turns beside its first owner.
+    pub fn takes_turns(&self, index: u32, rank: usize) -> bool {
+        rank == 1 && self.second_turn(index).is_some()
     }
 
     /// How many nodes the parts are placed on.
@@ -231,8 +246,15 @@ impl Routes for Placement {
         self.parts[item as usize].route.iter().map(|node| self.members.node(*node as usize))
     }
 
-    fn has_owned(&self, item: u32, node: NodeId) -> bool {
-        self.nodes(item).take(self.parts[item as usize].ever_owners).any(|other| other == node)
+    fn second_turn(&self, item: u32) -> Option<Turn> {
+        self.parts[item as usize].second_turn
+    }
+
+    /// The nodes that replace lost owners copy only while they are idle, which they may not be for long.
+    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
+        let Placed { ever_owners, survivors, .. } = self.parts[item as usize];
+        let replaces = |rank| survivors.is_some_and(|left| (left..OWNERS).contains(&rank));
+        self.rank_of(node, item).is_some_and(|rank| rank < ever_owners && !replaces(rank))
     }
 
     /// Former owners may not, since they follow from one node's history. One that was cut off has
@@ -260,6 +282,18 @@ impl Routes for Placement {
             |node: &NodeId| self.may_read(item, *node) && self.rank_of(*node, item).is_some();
         let ranked = self.members.ranking(self.id(item), FURTHEST_RANK);
         ranked.map(|node| self.members.nodes()[node]).filter(|it| !has_had_its_turn(it)).collect()
+    }
+}
+
+/// The rounds that ask the second of these `owners` first. A node that is joining has no turn.
+fn second_turn(owners: &[u32], members: &Members, loads: &Loads) -> Option<Turn> {
+    let &[first, second] = owners else { return None };
+    let is_joining = |node: u32| members.profile(node as usize).stage == LifeStage::Joining;
+    match (is_joining(first), is_joining(second)) {
+        (_, true) => None,
+        (true, _) => Some(Turn::Every),
+        _ if loads.side(second) < loads.side(first) => Some(Turn::Left),
+        _ => Some(Turn::Right),
     }
 }
 

@@ -74,9 +74,10 @@ fn growth_moves_items_seldom_and_fewer_than_it_adds() {
     assert!(moved.iter().sum::<usize>() < 2 * 200);
 }
 
+/// Another node changes half of its side.
 #[test]
-fn a_lost_node_moves_little_more_than_its_share() {
-    for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 1.6), (10, 2000, 1.1)] {
+fn a_node_that_leaves_moves_about_one_and_a_half_shares() {
+    for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 2.1), (10, 2000, 1.6)] {
         let moved = (0..20).map(|salt| {
             let items = equal_items(salt, items);
             new_copies(&place(&members(nodes), &items), &place(&members(nodes - 1), &items))
@@ -155,6 +156,32 @@ fn the_parts_of_any_lost_zone_fall_evenly_on_the_other_nodes() {
                 placed.iter().counts_by(|owners| owners.iter().find(|it| zone(**it) != lost));
             assert!(loads.values().all(|load| *load <= most), "{size} {:?}", loads.values().max());
         }
+    }
+}
+
+#[test]
+fn a_turn_asks_half_of_the_nodes_and_each_owner_has_one_of_the_two() {
+    let cases = [(members(4), 2), (members(7), 4), (zoned(&[2; 3]), 3), (zoned(&[11, 11, 10]), 17)];
+    for (members, most) in cases.into_iter().chain([(zoned(&[5, 5]), 5)]) {
+        let placement = Placement::new(&members, &equal_items(0, 500), None);
+        for turn in [Turn::Left, Turn::Right] {
+            let rank = |item| usize::from(placement.second_turn(item).unwrap() == turn);
+            let asked = (0..500).map(|item| placement.nodes(item).nth(rank(item)));
+            assert_eq!(asked.unique().count(), most);
+        }
+    }
+}
+
+#[test]
+fn a_part_that_comes_during_a_loss_keeps_the_living_one_of_its_usual_owners() {
+    let (all, items) = (zoned(&[4; 3]), equal_items(0, 200));
+    let left = Arc::new(all.iter().take(8).collect());
+    let before = Placement::new(&all, &items[..100], None);
+    let during =
+        Placement::new(&left, &items, Some(&Placement::new(&left, &items[..100], Some(&before))));
+    for (mut usual, owners) in place(&all, &items).into_iter().zip(owners_in(&during)) {
+        usual.retain(|node| left.contains(*node));
+        assert!(owners.starts_with(&usual));
     }
 }
 

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use crate::placement::OWNERS;
-use crate::routing::Detour;
 
 /// A part that a node has not been asked about for this long is being answered elsewhere.
 const ASKED_FOR: Duration = Duration::from_secs(2);
@@ -35,11 +34,6 @@ impl Asked {
         let calls_per_second =
             f64::from(calls) + earlier.map_or(0.0, |it| it.calls_per_second(now));
         Self { first, last: now, calls_per_second, was_cold }
-    }
-
-    /// Whether a call belongs to a series. One that is a `detour` may prolong one, but begins none.
-    pub fn counts(earlier: Option<Self>, detour: Option<Detour>, now: Instant) -> bool {
-        detour.is_none() || earlier.is_some_and(|it| it.is_recent(now))
     }
 
     /// The rate of the calls of the last second or so.
@@ -86,7 +80,7 @@ impl Asked {
     }
 }
 
-/// Whether a node is to hold what it does not own: one part, or its share of a replica.
+/// Whether a node is to hold its share of a replica.
 #[derive(Clone, Default)]
 pub struct Demand {
     calls: Option<Asked>,
@@ -102,16 +96,6 @@ impl Demand {
         self.calls = Some(calls);
         self.needed = self.calls.filter(|calls| calls.lasted() > ASKED_FOR).or(self.needed);
         self.is_needed(now) && !was_needed
-    }
-
-    /// Whether it is worth remembering.
-    pub fn matters(&self, now: Instant) -> bool {
-        self.is_needed(now) || self.is_recent(now)
-    }
-
-    /// Whether calls are still coming.
-    pub(super) fn is_recent(&self, now: Instant) -> bool {
-        self.calls.is_some_and(|calls| calls.is_recent(now))
     }
 
     /// Whether it is to.

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use lakepin_cluster::{LifeStage, Members};
+use lakepin_cluster::Members;
 
 use super::Role;
 
@@ -13,6 +13,11 @@ use super::Role;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A job that has succeeded and is wanted again has been undone by an eviction, and may be again.
 const REST_AFTER_SUCCESS: Duration = Duration::from_secs(5);
+
+/// About what a core takes in, if it does nothing else.
+const BYTES_PER_CORE_SECOND: f64 = 250e6;
+/// No copy that can wait takes more bytes a second for each core.
+const MOST_RATE: f64 = 128e6;
 
 /// A kind of work, with its own bound on how much is under way.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -53,7 +58,9 @@ pub enum Urgency {
     Awaited,
     /// No query does, but the node is to answer for it, or is not ready without it.
     Later,
-    /// Nobody does. It is of use only after a failure.
+    /// None does, but calls that another node has no time for are being declined. It is made in idle time.
+    Sought,
+    /// Nobody does, since another node answers meanwhile. Likewise.
     Spare,
 }
 
@@ -67,14 +74,13 @@ impl Urgency {
         }
     }
 
-    /// That of a copy for `role`. A node that `is_joining` is not ready without its spare copies,
-    /// since the next node may be stopped as soon as it is. Nor is a copy spare if it `is_sought` by
-    /// calls that the other owner has no time for.
-    pub fn of_copy(self, role: Role, is_joining: bool, is_sought: bool) -> Self {
-        if self == Self::Later && role == Role::StandsBy && !is_joining && !is_sought {
-            Self::Spare
-        } else {
-            self
+    /// That of a copy for `role`. A second copy is spare, unless the node `is_counted_on` for it. That is
+    /// so if it has turns at the part, or is joining: the next node may be stopped as soon as it is ready.
+    pub fn of_copy(self, role: Role, is_counted_on: bool, is_sought: bool) -> Self {
+        match self == Self::Later && role == Role::StandsBy && !is_counted_on {
+            true if is_sought => Self::Sought,
+            true => Self::Spare,
+            false => self,
         }
     }
 
@@ -91,7 +97,7 @@ impl Urgency {
     /// Whether such a copy waits for a peer that is too busy to send it, and does not read the store.
     /// While all the `members` start, the store is left to the first owners.
     pub fn awaits_busy_peer(self, members: &Members, is_first_owner: bool) -> bool {
-        self == Self::Spare || self == Self::Later && !is_first_owner && !members.is_serving()
+        self.yields() && !is_first_owner && !members.is_serving()
     }
 
     /// Whether it takes its [`Self::least_time`]. The first copies of such a start hold up no query.
@@ -99,19 +105,20 @@ impl Urgency {
         self.yields() && (members.is_serving() || !is_first_owner)
     }
 
-    /// The least time that a node with so many `cores` takes for so many `bytes` of such copies.
-    /// Copying takes CPU time, and the node that a spare copy replaces may soon be back.
+    /// The least time that a node with so many `cores` takes for so many `bytes` of such copies. They
+    /// take CPU time, so they slow down as its process comes to use more `busy_cores`.
     ///
-    /// A node that is joining has cores to spare, and its peers may be overloaded until it is warm. So
-    /// it goes twice as fast.
-    pub fn least_time(self, bytes: u64, cores: u16, stage: LifeStage) -> Duration {
-        let per_core_second = match self {
+    /// A spare copy all but stops on a node that is as busy as each is after a zone's loss. It still
+    /// restores what a lost node had within hours.
+    pub fn least_time(self, bytes: u64, cores: u16, busy_cores: f64) -> Duration {
+        let (fills_up_to, least_rate) = match self {
             Self::Missed | Self::Awaited => return Duration::ZERO,
-            Self::Later if stage == LifeStage::Joining => 128e6,
-            Self::Later => 64e6,
-            Self::Spare => 16e6,
+            Self::Later => (1.0, 16e6),
+            Self::Sought | Self::Spare => (0.6, 2e6),
         };
-        Duration::from_secs_f64(bytes as f64 / per_core_second / f64::from(cores.max(1)))
+        let cores = f64::from(cores.max(1));
+        let rate = (fills_up_to - busy_cores / cores) * BYTES_PER_CORE_SECOND;
+        Duration::from_secs_f64(bytes as f64 / rate.clamp(least_rate, MOST_RATE) / cores)
     }
 }
 

@@ -6,7 +6,6 @@
 
 mod asked;
 mod backlog;
-mod detours;
 mod pace;
 mod plan;
 mod ration;
@@ -14,9 +13,8 @@ mod settling;
 
 pub use asked::{Asked, Demand};
 pub use backlog::{Backlog, Lane, ResidencyJob, Urgency};
-pub use detours::Detours;
 pub use pace::ReadPace;
-pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_left};
+pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_lacking, room_left};
 pub use ration::{READING_BYTES, Ration};
 pub use settling::Settling;
 

@@ -29,7 +29,9 @@ pub enum Role {
     Replicates,
     /// It has no use for this itself, but its peers copy it from here.
     Supplies,
-    /// It is the second owner.
+    /// It is the second owner of a new part, and has the room to take turns with the first.
+    JoinsIn,
+    /// It is the second owner, or stands next to the only one that is left.
     StandsBy,
     /// It will be the second owner of a merge that is announced.
     WillStandBy,
@@ -73,22 +75,24 @@ impl Role {
     }
 
     /// A node's `role`, but at least a second owner's if it `is_receiver` of a new part. If it `is_next`,
-    /// since the nodes before it are silent, the part would go ahead cold without it.
+    /// since the nodes before it are silent, the part would go ahead cold without it. If it `takes_turns`,
+    /// the part displaces an older spare copy, whose room comes back with the next version.
     pub fn of_receiver(
         role: Option<Self>,
         tense: Tense,
-        is_receiver: bool,
+        (is_receiver, takes_turns): (bool, bool),
         is_next: impl FnOnce() -> bool,
     ) -> Option<Self> {
         match is_receiver && tense == Tense::New {
             true if is_next() => Some(Self::Answers),
-            receives => Self::of_sought(role, receives),
+            true if takes_turns => role.into_iter().chain([Self::JoinsIn]).min(),
+            receives => Self::at_least_second(role, receives),
         }
     }
 
-    /// A node's `role`, but at least a second owner's if queries keep seeking the part there.
-    pub fn of_sought(role: Option<Self>, is_sought: bool) -> Option<Self> {
-        role.into_iter().chain(is_sought.then_some(Self::StandsBy)).min()
+    /// A node's `role`, but at least a second owner's if it `acts_as_one`.
+    pub fn at_least_second(role: Option<Self>, acts_as_one: bool) -> Option<Self> {
+        role.into_iter().chain(acts_as_one.then_some(Self::StandsBy)).min()
     }
 
     /// The role for a further copy of a part, which has owners of its own.
@@ -192,6 +196,14 @@ pub fn room_left(wants: &[Want], grants: &[u64], disk: u64) -> u64 {
     (disk / 100 * PARTS_PERCENT).saturating_sub(in_use.map(|(_, granted)| granted).sum())
 }
 
+/// How much more disk the node would need for all that it owns, beside these `grants`.
+pub fn room_lacking(wants: &[Want], grants: &[u64]) -> u64 {
+    let is_owned = |it: &Want| !matches!(it.role, Role::Supplies | Role::HasCopy);
+    let owned =
+        wants.iter().zip(grants).filter(|(it, _)| is_owned(it) && it.holding != Holding::PageMaps);
+    owned.map(|(want, granted)| want.bytes - granted).sum()
+}
+
 /// The narrow columns that a node answers for come first. Spare ones come before spare parts, since
 /// they are an eighth of the bytes and take more CPU time to replace.
 fn claim(want: &Want) -> impl Ord + use<> {
@@ -235,6 +247,7 @@ mod tests {
             want(Holding::PageMaps, Role::Answers, 40),
         ];
         assert_eq!(plan(&wants, BUDGETS), [0, 30, 0, 100, 200, 400, 240, 10, 40]);
+        assert_eq!(room_lacking(&wants, &plan(&wants, BUDGETS)), 300 + 260);
     }
 
     #[test]

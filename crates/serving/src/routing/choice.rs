@@ -1,14 +1,18 @@
-//! Chooses, for each item, the node on its route with the least expected delay.
+//! Chooses the node to ask about each item: the owner whose turn it is, unless another is clearly quicker.
+//!
+//! Only the first two nodes of a route that can answer from a copy are compared, unless the hosts of both keep
+//! stopping them. So while both owners live, nobody else is asked, and no queue makes a call cost more.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use serde::{Deserialize, Serialize};
 
 use super::Routes;
-use super::router::{ABSENT, CROWDED, Lack, Router};
+use super::router::{ABSENT, Lack, Router};
+use super::work::{RoundWork, Turn};
 use crate::owners::{LONGEST_ROUTE, OWNERS};
 
 /// The delay that is expected of a node that has to read an item from the store: two waves.
@@ -18,16 +22,14 @@ pub(super) const COLD_WORK: u32 = 8;
 /// A node whose queue was this long when it last replied may be silent only because it is busy,
 /// though not for longer than another takes to read the store.
 const BUSY: Duration = Duration::from_millis(25);
+/// A node whose calls wait less than this has cores to spare.
+const CROWDED: Duration = Duration::from_millis(10);
 /// Admission keeps queues far shorter than this, so no overload makes a node silent for so long.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 /// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
 /// its margin from this range, so a node sheds more rounds the longer its queue is. It sheds whole
 /// rounds and not some items of each, since a query is as slow as its slowest call.
-const MARGIN_US: Range<u64> = 10_000..30_000;
-/// Admission counts a node's own queue against all its queries, wherever their calls go. So rounds must
-/// leave that queue before it reaches admission's target, which is less than the widest margin.
-const OWN_QUEUE_WEIGHT: u32 = 2;
-
+const MARGIN_US: Range<u64> = 5_000..15_000;
 /// What is known of the nodes at one moment.
 pub struct View<'a> {
     /// What replies have told.
@@ -67,8 +69,7 @@ impl View<'_> {
 
     /// Whether a round would rather not wait for `node`, whatever its queue.
     pub fn is_unreliable(&self, node: NodeId) -> bool {
-        self.is_silent(node)
-            || self.router.unsteadiness(node, self.now).as_micros() > MARGIN_US.start.into()
+        self.is_silent(node) || self.router.unsteadiness(node, self.now) > CROWDED
     }
 
     pub(super) fn is_silent(&self, node: NodeId) -> bool {
@@ -87,18 +88,6 @@ impl View<'_> {
     }
 }
 
-/// Why a call passes over a node that is up and warm. Such a call must cost no more where it goes, and
-/// displace nothing there. Otherwise an overload would add to itself.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Detour {
-    /// The hosts of its owners keep stopping them, and others have the cores for a further copy.
-    Stalls,
-    /// Some such node only has a queue, or all nodes have.
-    Queue,
-    /// One owner is away, and the other cannot keep up. This node is to copy the item at once.
-    Loss,
-}
-
 /// A node to ask about an item.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Choice {
@@ -110,12 +99,11 @@ pub(super) struct Choice {
     /// Whether it will read the store for an item that it does not own, although an earlier node on
     /// the route is there to answer.
     pub stands_in: bool,
-    pub detour: Option<Detour>,
 }
 
 impl Choice {
     fn insisting_on(node: NodeId) -> Self {
-        Self { node, insist: true, is_cold: false, stands_in: false, detour: None }
+        Self { node, insist: true, is_cold: false, stands_in: false }
     }
 }
 
@@ -137,6 +125,7 @@ pub(super) struct Chooser<'a> {
     limits: &'a ChoiceLimits,
     margin: Duration,
     group: Option<usize>,
+    work: RoundWork,
     are_cores_to_spare: bool,
     delays: HashMap<NodeId, Delays>,
 }
@@ -152,6 +141,7 @@ struct Delays {
     /// The same without what is out of date, which must keep no call from leaving an earlier node's queue.
     least: Duration,
     unsteadiness: Duration,
+    is_away: bool,
     is_lost: bool,
 }
 
@@ -160,17 +150,17 @@ impl<'a> Chooser<'a> {
         view: &'a View<'a>,
         limits: &'a ChoiceLimits,
         routes: &impl Routes,
-        seed: u64,
+        work @ RoundWork { seed, .. }: RoundWork,
     ) -> Self {
         let margin =
             Duration::from_micros(MARGIN_US.start + seed % (MARGIN_US.end - MARGIN_US.start));
         let group = routes.spread().and_then(|spread| view.router.group_in(spread, seed, view.now));
-        let are_cores_to_spare = view.router.are_cores_to_spare(view.now);
-        Self { view, limits, margin, group, are_cores_to_spare, delays: HashMap::default() }
+        let are_cores_to_spare = view.router.usual_delay(view.now) < CROWDED;
+        Self { view, limits, margin, group, work, are_cores_to_spare, delays: HashMap::default() }
     }
 
-    /// A node further along the route has less of the item in memory, so it takes over only if it
-    /// would be quicker with twice its queue. When all nodes are busy, nothing therefore moves.
+    /// A later node takes over only if it would be quicker with twice its queue. When all nodes are
+    /// busy, nothing therefore moves.
     pub fn choose(&mut self, routes: &impl Routes, item: u32) -> Option<Choice> {
         let Self { view, limits, margin, .. } = *self;
         // Any other node would have to read the store again, which takes longer than most queues.
@@ -181,71 +171,114 @@ impl<'a> Chooser<'a> {
         {
             return Some(Choice::insisting_on(node));
         }
-        let (mut best, mut to_beat, mut detour) = (None, limits.to_beat, None);
-        let (mut stalls, mut has_deputy) = (self.are_cores_to_spare, false);
+        let id = routes.id(item);
         let replica = self.group.and_then(|group| Some((0, routes.replica(item, group)?)));
-        for (rank, node) in replica.into_iter().chain(routes.nodes(item).enumerate()) {
-            if to_beat.is_some_and(|delay| delay <= margin) {
+        let is_second_in_turn = routes.second_turn(item).is_some_and(|turn| self.work.is_of(turn));
+        let in_turn = is_second_in_turn.then(|| routes.nodes(item).enumerate().nth(1)).flatten();
+        let in_turn = in_turn.filter(|(_, node)| !view.router.has_lacked(*node, id, view.now));
+        let others = routes.nodes(item).enumerate().filter(|it| Some(*it) != in_turn);
+        let (mut best, mut to_beat) = (None, limits.to_beat);
+        let (mut warm_nodes, mut is_any_sound, mut has_deputy) = (0, false, false);
+        for (rank, node) in replica.into_iter().chain(in_turn).chain(others) {
+            if to_beat.is_some_and(|it| it <= margin) || warm_nodes >= OWNERS && is_any_sound {
                 break;
             }
-            let mut reason = detour;
-            if detour == Some(Detour::Queue) && rank >= OWNERS {
-                let is_deputy = !has_deputy && self.could_deputise(routes, item, node);
-                has_deputy |= is_deputy;
-                if is_deputy && to_beat > Some(BUSY) && self.delays_of(node).shown < CROWDED {
-                    reason = Some(Detour::Loss);
-                } else if !routes.has_owned(item, node)
-                    && !view.router.is_relieving(node, routes.id(item), view.now)
-                {
-                    // It would probably decline, and busy nodes can least afford a wasted call.
-                    continue;
-                }
-            }
-            let lack_of = |node| view.router.lack(node, routes.id(item), view.now);
-            let lack = lack_of(node);
-            let is_cold = lack.is_some();
-            let could_read = |other| {
-                routes.may_read(item, other)
-                    && !view.is_away(other)
-                    && (lack_of(other) != Some(Lack::Room) || lack == Some(Lack::Room))
-            };
-            let stands_in =
-                is_cold && rank >= OWNERS && routes.nodes(item).take(rank).any(could_read);
-            // Without room it would need a wave more than an owner, for this query and every later one.
-            let stays_colder = lack == Some(Lack::Room) && limits.tried.is_empty();
-            if limits.tried.contains(&node)
-                || (is_cold && self.is_left_to_earlier(routes, item, rank))
-                || (is_cold && !routes.may_read(item, node))
-                || (stands_in && (limits.without_stand_ins || stays_colder))
-            {
+            let (lack, is_tried) =
+                (view.router.lack(node, id, view.now), limits.tried.contains(&node));
+            let Delays { presumed, shown, least, unsteadiness, is_away, is_lost } =
+                self.delays_of(node);
+            let is_unlikely =
+                best.is_some() && to_beat < Some(COLD) && !routes.is_likely_warm(item, node);
+            if is_unlikely && !self.may_relieve((node, id), to_beat, &mut has_deputy) {
                 continue;
             }
-            let Delays { presumed, shown, least, unsteadiness, .. } = self.delays_of(node);
+            let has_failed = is_tried && limits.to_beat.is_none();
+            if lack.is_none() && !is_lost && !has_failed && replica != Some((rank, node)) {
+                let is_steady = unsteadiness <= BUSY || !self.are_cores_to_spare;
+                (warm_nodes, is_any_sound) =
+                    (warm_nodes + 1, is_any_sound || is_steady && !is_away && !is_tried);
+            }
+            let stands_in = match lack {
+                _ if is_tried => continue,
+                None => false,
+                Some(lack) => match self.as_reader(routes, item, (rank, node), lack) {
+                    Some(stands_in) => stands_in,
+                    None => continue,
+                },
+            };
             let shown = if best.is_some() { least } else { shown };
             let (delay, queue) = match lack {
                 None => (shown.max(unsteadiness), shown),
                 Some(lack) => (view.cold_delay(lack, rank) + COLD_WORK * presumed, presumed),
             };
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
-                let (is_alone, detour) =
-                    (routes.nodes(item).nth(1).is_none(), reason.filter(|_| !is_cold));
-                let insist =
-                    is_cold || is_alone || detour.is_none() && limits.declined.contains(&node);
-                (best, to_beat) =
-                    (Some(Choice { node, insist, is_cold, stands_in, detour }), Some(delay));
+                let has_to = limits.declined.contains(&node) && !self.is_spare(routes, item, node);
+                let is_cold = lack.is_some();
+                let insist = is_cold || has_to || routes.nodes(item).nth(1).is_none();
+                (best, to_beat) = (Some(Choice { node, insist, is_cold, stands_in }), Some(delay));
             }
-            stalls &= rank < OWNERS && unsteadiness > margin;
-            let cause = if stalls { Detour::Stalls } else { Detour::Queue };
-            detour = (detour.is_some() || delay < COLD).then_some(cause);
         }
         best.or_else(|| self.last_resort(routes, item))
     }
 
-    /// Whether an owner of the item is lost, and all coordinators could turn to `node` in its place.
-    fn could_deputise(&mut self, routes: &impl Routes, item: u32, node: NodeId) -> bool {
-        routes.nodes(item).take(OWNERS).any(|owner| self.delays_of(owner).is_lost)
-            && routes.may_read(item, node)
-            && !self.delays_of(node).is_lost
+    /// Whether the `node` at `rank` would stand in for another that could read the store for an item.
+    /// There is no answer if it must not read it.
+    fn as_reader(
+        &self,
+        routes: &impl Routes,
+        item: u32,
+        (rank, node): (usize, NodeId),
+        lack: Lack,
+    ) -> Option<bool> {
+        let Self { view, limits, .. } = *self;
+        let could_read = |other| {
+            let has_room = view.router.lack(other, routes.id(item), view.now) != Some(Lack::Room);
+            routes.may_read(item, other) && !view.is_away(other) && (has_room || lack == Lack::Room)
+        };
+        let stands_in = rank >= OWNERS && routes.nodes(item).take(rank).any(could_read);
+        // Without room it would need a wave more than an owner, for this query and every later one.
+        let stays_colder = lack == Lack::Room && limits.tried.is_empty();
+        // An owner that is only swamped falls silent too, and cold calls would swamp the next node.
+        let will_answer = |owner| {
+            let has_failed = limits.to_beat.is_none() && limits.tried.contains(&owner);
+            !has_failed
+                && !view.is_lost(owner)
+                && view.router.lack(owner, routes.id(item), view.now).is_none()
+        };
+        let is_stranger = rank >= OWNERS || !routes.is_likely_warm(item, node);
+        let must_not = self.is_left_to_earlier(routes, item, rank)
+            || (is_stranger && routes.nodes(item).take(rank.min(OWNERS)).any(will_answer))
+            || !routes.may_read(item, node)
+            || (stands_in && (limits.without_stand_ins || stays_colder));
+        (!must_not).then_some(stands_in)
+    }
+
+    /// Whether to consider a node that probably lacks an item, beside a warm one with a delay `to_beat`.
+    /// It would decline and begin a copy, so only one *deputy* is asked, and only if it can really help.
+    fn may_relieve(
+        &mut self,
+        (node, item): (NodeId, ObjectId),
+        to_beat: Option<Duration>,
+        has_deputy: &mut bool,
+    ) -> bool {
+        let Delays { shown, is_away, .. } = self.delays_of(node);
+        let is_deputy = !is_away && !std::mem::replace(has_deputy, true);
+        is_deputy && to_beat > Some(BUSY) && shown < CROWDED
+            || self.view.router.is_relieving(node, item, self.view.now)
+    }
+
+    /// Whether a node that stands before `node` on the item's route could answer from its copy too.
+    pub fn is_spare(&mut self, routes: &impl Routes, item: u32, node: NodeId) -> bool {
+        let Self { view, limits, .. } = *self;
+        let is_replica = self.group.is_some_and(|it| routes.replica(item, it) == Some(node));
+        let is_first_joining = routes.second_turn(item) == Some(Turn::Every);
+        let could_answer = |other| {
+            !limits.tried.contains(&other)
+                && view.router.lack(other, routes.id(item), view.now).is_none()
+                && self.delays_of(other).shown < COLD
+        };
+        let before = routes.nodes(item).take_while(|other| *other != node);
+        !is_replica && before.skip(is_first_joining.into()).any(could_answer)
     }
 
     /// Whether the node at `rank` must not be made to read the store, however busy the earlier ones are.
@@ -269,9 +302,10 @@ impl<'a> Chooser<'a> {
             let is_outdated = !is_silent && router.may_be_idle(node, *now);
             Delays {
                 presumed,
-                shown: shown.max(OWN_QUEUE_WEIGHT * known),
+                shown: shown.max(known),
                 least: if is_outdated { known } else { shown.max(known) },
                 unsteadiness: router.unsteadiness(node, *now),
+                is_away: view.is_away(node),
                 is_lost: view.is_lost(node),
             }
         };

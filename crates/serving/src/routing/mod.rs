@@ -10,13 +10,15 @@ mod round;
 mod router;
 #[cfg(test)]
 mod tests;
+mod work;
 
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
-pub use choice::{Detour, View};
-pub use round::{CHECK_EVERY, CallEnd, Round, RoundOutcome, RoundWork, RoutedCall};
+pub use choice::View;
+pub use round::{CallEnd, Round, RoundOutcome, RoutedCall};
 pub use router::{Lack, Router};
+pub use work::{CHECK_EVERY, RoundWork, Turn};
 
 use crate::spread::Spread;
 
@@ -34,8 +36,13 @@ pub trait Routes {
         true
     }
 
-    /// Whether `node`, which is on the item's route, is or was one of its owners.
-    fn has_owned(&self, _item: u32, _node: NodeId) -> bool {
+    /// The rounds that ask the item's second owner before its first, if the two take turns.
+    fn second_turn(&self, _item: u32) -> Option<Turn> {
+        None
+    }
+
+    /// Whether `node`, which is on the item's route, has had the time and a reason to copy it.
+    fn is_likely_warm(&self, _item: u32, _node: NodeId) -> bool {
         true
     }
 
@@ -78,8 +85,12 @@ impl<R: Routes + ?Sized> Routes for &R {
         R::may_read(self, item, node)
     }
 
-    fn has_owned(&self, item: u32, node: NodeId) -> bool {
-        R::has_owned(self, item, node)
+    fn second_turn(&self, item: u32) -> Option<Turn> {
+        R::second_turn(self, item)
+    }
+
+    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
+        R::is_likely_warm(self, item, node)
     }
 
     fn is_starting(&self) -> bool {

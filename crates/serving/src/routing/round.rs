@@ -11,35 +11,13 @@ use itertools::Itertools;
 use lakepin_cluster::NodeId;
 
 use super::Routes;
-use super::choice::{COLD, COLD_WORK, Choice, ChoiceLimits, Chooser, Detour, View};
+use super::choice::{COLD, COLD_WORK, Choice, ChoiceLimits, Chooser, View};
 use super::router::Lack;
+use super::work::RoundWork;
 use crate::owners::OWNERS;
 
-/// How often to call [`Round::check`] while a round lasts.
-pub const CHECK_EVERY: Duration = Duration::from_millis(40);
-/// A node that has fallen silent is not suspected any sooner, and most store reads have ended.
-const FIRST_CHECK_AFTER: Duration = Duration::from_millis(125);
 /// Longer than the waves of a cold call, so that only a stalled one is doubled.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
-
-/// What kind of work a round asks for.
-#[derive(Clone, Copy)]
-pub struct RoundWork {
-    /// Whether it is small enough to do twice when a node that is up is slow.
-    pub light: bool,
-    /// Present if the round is to find out which items fail, and to go on without them. Calls that
-    /// are unanswered at this time are then repeated item by item.
-    pub isolate_from: Option<Instant>,
-    /// Any random number. Rounds with the same one tend to choose the same nodes.
-    pub seed: u64,
-}
-
-impl RoundWork {
-    /// When to call [`Round::check`] for the first time.
-    pub fn first_check_after(&self) -> Duration {
-        if self.isolate_from.is_some() { CHECK_EVERY } else { FIRST_CHECK_AFTER }
-    }
-}
 
 /// A call to send.
 pub struct RoutedCall<'a> {
@@ -51,8 +29,9 @@ pub struct RoutedCall<'a> {
     pub items: &'a [u32],
     /// Whether the node should say so if it is cold, and not read the store.
     pub may_decline: bool,
-    /// Present if another node could answer too.
-    pub detour: Option<Detour>,
+    /// The offsets of the items that a node with a better claim has too, in order. They must cost no more
+    /// here, and displace nothing. Otherwise an overload would add to itself.
+    pub spare: &'a [u32],
 }
 
 /// How a call ended.
@@ -101,9 +80,17 @@ pub struct Round<R> {
     sent: usize,
 }
 
+/// What one node is asked about.
+#[derive(Default)]
+struct Share {
+    items: Vec<u32>,
+    spare: Vec<u32>,
+}
+
 struct Attempt {
     choice: Choice,
     items: Vec<u32>,
+    spare: Vec<u32>,
     sent_at: Instant,
     backs_up: Option<usize>,
     backups: Range<usize>,
@@ -147,10 +134,9 @@ impl<R: Routes> Round<R> {
 
     /// The next call to send, if any is due.
     pub fn next_call(&mut self) -> Option<RoutedCall<'_>> {
-        let (id, Attempt { choice, items, .. }) = (self.sent, self.attempts.get(self.sent)?);
+        let (id, Attempt { choice, items, spare, .. }) = (self.sent, self.attempts.get(self.sent)?);
         self.sent += 1;
-        let Choice { node, insist, detour, .. } = *choice;
-        Some(RoutedCall { id, node, items, may_decline: !insist, detour })
+        Some(RoutedCall { id, node: choice.node, items, may_decline: !choice.insist, spare })
     }
 
     /// Whether every item has its outcome, or one has failed that the round cannot go on without.
@@ -176,9 +162,10 @@ impl<R: Routes> Round<R> {
                     view.router.note_lack(node, self.routes.id(*item), lack, view.now);
                 }
             }
-            CallEnd::Answered if attempt.choice.detour.is_some() => {
-                for item in attempt.items.iter().filter(|it| !self.routes.has_owned(**it, node)) {
-                    view.router.note_relief(node, self.routes.id(*item), view.now);
+            CallEnd::Answered => {
+                let spare = attempt.spare.iter().map(|offset| attempt.items[*offset as usize]);
+                for item in spare.filter(|item| !self.routes.is_likely_warm(*item, node)) {
+                    view.router.note_relief(node, self.routes.id(item), view.now);
                 }
             }
             CallEnd::NoStore | CallEnd::Unreachable => view.router.note_absence(node, view.now),
@@ -292,8 +279,11 @@ impl<R: Routes> Round<R> {
     /// Repeats a call item by item, so that one item that stalls or fails takes no other with it.
     fn split(&mut self, call: usize, now: Instant) {
         let Attempt { choice, items, is_split, .. } = &mut self.attempts[call];
-        let choice = Choice { insist: true, detour: None, ..*choice };
-        let shares = items.iter().map(|item| (choice, vec![*item])).collect();
+        let choice = Choice { insist: true, ..*choice };
+        let shares = items
+            .iter()
+            .map(|item| (choice, Share { items: vec![*item], spare: Vec::new() }))
+            .collect();
         *is_split = true;
         self.add(shares, Some(call), now);
     }
@@ -305,26 +295,30 @@ impl<R: Routes> Round<R> {
         limits: ChoiceLimits,
         extra: bool,
         view: &mut View,
-    ) -> Option<Vec<(Choice, Vec<u32>)>> {
-        let mut chooser = Chooser::new(view, &limits, &self.routes, self.work.seed);
-        let mut shares = foldhash::HashMap::<_, Vec<_>>::default();
+    ) -> Option<Vec<(Choice, Share)>> {
+        let mut chooser = Chooser::new(view, &limits, &self.routes, self.work);
+        let mut shares = foldhash::HashMap::<_, Share>::default();
         for item in items {
             let mut choice = chooser.choose(&self.routes, *item)?;
             if choice.insist && choice.node == view.router.me && self.hears_nobody(*item, view) {
                 let (tried, declined) =
                     ([&limits.tried[..], &[choice.node]].concat(), limits.declined.clone());
                 let others = ChoiceLimits { tried, declined, ..limits };
-                let other = Chooser::new(view, &others, &self.routes, self.work.seed)
+                let other = Chooser::new(view, &others, &self.routes, self.work)
                     .choose(&self.routes, *item);
                 choice = other.or(limits.to_beat.is_none().then_some(choice))?;
             }
-            shares.entry(choice).or_default().push(*item);
+            let share = shares.entry(choice).or_default();
+            if !choice.insist && chooser.is_spare(&self.routes, *item, choice.node) {
+                share.spare.push(share.items.len() as u32);
+            }
+            share.items.push(*item);
         }
         let cost = |choice: &Choice| if choice.stands_in { COLD_WORK } else { extra.into() };
         let extra_calls = shares.keys().map(cost).sum();
         if extra_calls == 0 || view.router.spend(extra_calls, view.now) {
             return Some(
-                shares.into_iter().sorted_unstable_by_key(|(_, items)| items[0]).collect(),
+                shares.into_iter().sorted_unstable_by_key(|(_, share)| share.items[0]).collect(),
             );
         }
         let owners_only = ChoiceLimits { without_stand_ins: true, ..limits };
@@ -339,11 +333,12 @@ impl<R: Routes> Round<R> {
         !owns && others().count() > OWNERS && others().all(|node| view.is_silent(node))
     }
 
-    fn add(&mut self, shares: Vec<(Choice, Vec<u32>)>, backs_up: Option<usize>, now: Instant) {
+    fn add(&mut self, shares: Vec<(Choice, Share)>, backs_up: Option<usize>, now: Instant) {
         let start = self.attempts.len();
-        self.attempts.extend(shares.into_iter().map(|(choice, items)| Attempt {
+        self.attempts.extend(shares.into_iter().map(|(choice, Share { items, spare })| Attempt {
             choice,
             items,
+            spare,
             sent_at: now,
             backs_up,
             backups: 0..0,

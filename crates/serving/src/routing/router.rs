@@ -14,15 +14,14 @@ use crate::spread::Spread;
 pub(super) const ABSENT: Duration = Duration::from_secs(2);
 /// What a reply told is remembered for about this long, so a node that was avoided is tried again.
 const MEMORY: Duration = Duration::from_secs(1);
+/// An owner that has declined an item misses its turns for this long.
+const LACK_MEMORY: Duration = Duration::from_secs(5);
 /// A store that was slow is taken to be so for about this long.
 const STORE_MEMORY: Duration = Duration::from_secs(5);
 /// A reply moves an expected delay by one of these parts of the difference. A node's rises quickly and
 /// falls slowly, so a queue is left soon after it forms, and one lucky call brings no load back.
 const QUICKLY: f64 = 0.5;
 const SLOWLY: f64 = 0.1;
-
-/// Where the mean call waits so long, the cluster has no cores to spare.
-pub(super) const CROWDED: Duration = Duration::from_millis(10);
 
 /// A host that stops its node in bursts keeps doing so, and a lucky call says nothing of that.
 const HOLD_UP_MEMORY: Duration = Duration::from_secs(10);
@@ -61,7 +60,7 @@ pub struct Router {
     absent: HashMap<NodeId, Instant>,
     /// When each node said that it lacks a copy of an item.
     cold: HashMap<(NodeId, ObjectId), (Instant, Lack)>,
-    /// When each node last answered a detour about an item that it has never owned.
+    /// When each node last answered for an item that it was not likely to have.
     relieving: HashMap<(NodeId, ObjectId), Instant>,
     /// How much longer than usual the calls that read the store have lately taken, in seconds.
     store_lateness: Fading,
@@ -136,8 +135,9 @@ impl Router {
         }
     }
 
-    pub(super) fn are_cores_to_spare(&self, now: Instant) -> bool {
-        self.usual_delay.at(now, MEMORY) < CROWDED.as_secs_f64()
+    /// How long the mean call to a peer has lately waited.
+    pub(super) fn usual_delay(&self, now: Instant) -> Duration {
+        Duration::from_secs_f64(self.usual_delay.at(now, MEMORY))
     }
 
     /// Notes that something other than its queue held up a call to `node` for so long.
@@ -193,7 +193,14 @@ impl Router {
         self.cold.insert((node, item), (now, lack));
     }
 
-    /// Whether `node` has just shown that it has a copy of an `item` which it has never owned.
+    /// Whether `node` has lacked an `item` so lately that it is not worth asking while another can answer.
+    pub(super) fn has_lacked(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
+        self.cold
+            .get(&(node, item))
+            .is_some_and(|(since, _)| now.duration_since(*since) < LACK_MEMORY)
+    }
+
+    /// Whether `node` has just shown that it has an `item` which it was not likely to have.
     pub(super) fn is_relieving(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
         self.relieving.get(&(node, item)).is_some_and(|since| now.duration_since(*since) < MEMORY)
     }
@@ -219,7 +226,7 @@ impl Router {
         if now.duration_since(self.swept_at) > 10 * MEMORY {
             self.swept_at = now;
             self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
-            self.cold.retain(|_, (since, _)| now.duration_since(*since) < MEMORY);
+            self.cold.retain(|_, (since, _)| now.duration_since(*since) < LACK_MEMORY);
             self.relieving.retain(|_, since| now.duration_since(*since) < MEMORY);
             self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
             self.hold_ups.retain(|_, it| now.duration_since(it.count.since) < 10 * HOLD_UP_MEMORY);

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::*;
 use crate::placement::Placement;
 
-const LIGHT: RoundWork = RoundWork { light: true, isolate_from: None, seed: 10_000 };
+const LIGHT: RoundWork = RoundWork { light: true, isolate_from: None, seed: 5_000 };
 
 fn node(port: u16) -> NodeId {
     NodeId(([127, 0, 0, 1], port).into())
@@ -16,6 +16,7 @@ struct Rig {
     router: Router,
     silent: Vec<u16>,
     silent_for: Duration,
+    own_queue: Duration,
     now: Instant,
 }
 
@@ -28,6 +29,7 @@ impl Rig {
             router: Router::new(node(0), now),
             silent: Vec::new(),
             silent_for: Duration::ZERO,
+            own_queue: Duration::ZERO,
             now,
         }
     }
@@ -39,7 +41,7 @@ impl Rig {
         act(&mut View {
             router: &mut self.router,
             silent_since,
-            own_queue: &|| Duration::ZERO,
+            own_queue: &|| self.own_queue,
             now: self.now,
         })
     }
@@ -110,6 +112,27 @@ fn an_owner_relieves_a_busy_one_unless_it_has_just_shown_a_queue_of_its_own() {
         assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [1]);
         rig.now += Duration::from_millis(50);
         assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [2]);
+    }
+}
+
+/// H121.
+#[test]
+fn an_owner_leaves_its_own_queue_before_any_reply_has_shown_it() {
+    let mut rig = Rig { router: Router::new(node(1), Instant::now()), ..Rig::new() };
+    assert_eq!(rig.asked(LIGHT, answer), [1]);
+    rig.own_queue = Duration::from_millis(20);
+    assert_eq!(rig.asked(LIGHT, answer), [2]);
+}
+
+/// H120.
+#[test]
+fn nobody_reads_the_store_in_place_of_warm_owners_that_have_only_just_fallen_silent() {
+    let only_owners_are_warm =
+        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
+    for (silent_ms, expected) in [(300, 1), (1100, 3)] {
+        let silent_for = Duration::from_millis(silent_ms);
+        let mut rig = Rig { silent: vec![1, 2], silent_for, ..Rig::new() };
+        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [expected]);
     }
 }
 

@@ -37,17 +37,16 @@ fn the_same_holds_if_a_third_node_coordinates_all_queries() {
     check_coordinator(0, 1.4, None);
 }
 
-/// Known bug H150.
+/// H150.
 #[test]
-#[should_panic(expected = " failed, ")]
 fn a_third_node_can_use_over_four_fifths_of_both_owners() {
-    check_coordinator(0, 1.65, None);
+    check_coordinator(0, 1.65, Some(Bug::SecondOwnerIdles));
 }
 
 /// H121.
 #[test]
 fn the_same_holds_if_an_owner_coordinates_all_queries() {
-    (1..=2).for_each(|owner| check_coordinator(owner, 1.4, Some(Bug::OverlooksOwnQueue)));
+    (1..=2).for_each(|owner| check_coordinator(owner, 1.4, None));
 }
 
 /// H83.
@@ -59,7 +58,7 @@ fn nodes_are_replaced_doubled_and_halved_without_a_failure() {
         schedule
     };
     let schedules = iproduct!([3, 6], 0..3, [replace_each, double_and_halve]).map(schedule);
-    check(&Vec::from_iter(schedules), Some(Bug::IgnoresDetours), |record| record.failed() == 0);
+    check(&Vec::from_iter(schedules), Some(Bug::NeverHandsOver), |record| record.failed() == 0);
 }
 
 /// For each way to lose a zone for 30 s, what became of the queries that the other zones were sent.
@@ -81,7 +80,7 @@ fn refusals_end_within_5_s_of_the_loss_of_an_owner() {
         record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 5 * SECOND)
     };
     assert!(after_lost_zones(None).all(is_back));
-    assert!(!after_lost_zones(Some(Bug::IgnoresDetours)).all(is_back));
+    assert!(!after_lost_zones(Some(Bug::IgnoresSpareCalls)).all(is_back));
 }
 
 /// Known bug H83.

@@ -14,6 +14,8 @@ const STALLS: [(Trouble, Time, Time); 4] = [
     (Trouble::IsHaltedLong, 60 * MS, 90 * MS),
 ];
 
+const BUSY_LASTS: f64 = (250 * MS) as f64;
+
 pub struct Cores {
     count: usize,
     pub free: usize,
@@ -26,6 +28,8 @@ pub struct Cores {
     stalled_until: Time,
     /// The last time that a call would not have waited for long.
     prompt_at: Time,
+    /// The cores that were in use on average, as of some time.
+    busy: (f64, Time),
 }
 
 impl Cores {
@@ -38,12 +42,22 @@ impl Cores {
             stolen: 0,
             stalled_until: 0,
             prompt_at: 0,
+            busy: (0.0, 0),
         }
     }
 
     /// The next call, if a core can start on one.
     pub fn next(&mut self, now: Time) -> Option<(Request, Time)> {
         (self.free > 0 && now >= self.stalled_until).then(|| self.queue.pop())?
+    }
+
+    /// The cores that were in use in about the last quarter of a second.
+    pub fn busy(&self, now: Time) -> f64 {
+        self.busy.0 * (-((now - self.busy.1) as f64) / BUSY_LASTS).exp()
+    }
+
+    pub fn note_work(&mut self, cpu: Time, now: Time) {
+        self.busy = (self.busy(now) + cpu as f64 / BUSY_LASTS, now);
     }
 
     /// How long a task waits for a core, if one stall is left out.
@@ -105,6 +119,7 @@ impl World {
         let it = &mut self.nodes[node];
         let time = cpu * it.slowness() / it.cores.count as Time;
         let delay = it.cores.stop(time, self.now);
+        it.cores.note_work(cpu, self.now);
         self.after(delay, node, NodeEvent::InterruptionEnds);
         2 * delay
     }

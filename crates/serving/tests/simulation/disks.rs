@@ -6,7 +6,6 @@ use std::time::Instant;
 use itertools::Itertools;
 use lakepin_cluster::LifeStage;
 use lakepin_serving::residency::*;
-use lakepin_serving::routing::Detour;
 
 use crate::queries::Request;
 use crate::schedule::{Bug, MS, Time, Trouble};
@@ -16,13 +15,17 @@ use crate::world::{NodeEvent, World, id, index};
 /// One object lies on one machine of the store, which is harsher than S3.
 const OBJECT_BYTES_PER_US: u64 = 1000;
 
+/// What one core receives, checks and writes, with the narrow columns that go with it.
+const TAKEN_BYTES_PER_CPU_US: u64 = 200;
+
 #[derive(Default)]
 pub struct Disk {
     held: BTreeMap<u32, u64>,
     protected: BTreeSet<u32>,
     asked: BTreeMap<u32, Asked>,
     replica: Demand,
-    detours: Detours<u32>,
+    /// The calls that another node could have answered too.
+    spared: BTreeMap<u32, Asked>,
     backlog: Backlog<u32>,
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
@@ -67,7 +70,7 @@ impl Disk {
     }
 
     pub fn is_relied_on(&self, now: Instant) -> bool {
-        self.detours.are_answered(now) || self.asked.values().any(|asked| asked.is_relied_on(now))
+        self.asked.values().chain(self.spared.values()).any(|asked| asked.is_relied_on(now))
     }
 
     /// Whether a query may read so many `bytes` now.
@@ -105,32 +108,13 @@ impl World {
         !disk.protected.contains(&segment) && disk.room.is_some_and(|room| room < bytes)
     }
 
-    pub fn note_asked(
-        &mut self,
-        node: usize,
-        segment: u32,
-        was_cold: bool,
-        detour: Option<Detour>,
-    ) {
-        let relieves = detour.is_some() && !was_cold && !self.has_bug(Bug::IgnoresDetours);
-        let (now, Disk { asked, detours, .. }) = (self.instant(), &mut self.nodes[node].disk);
-        if relieves {
-            detours.note_answered(segment, now);
-        }
+    pub fn note_asked(&mut self, node: usize, segment: u32, was_cold: bool, is_spare: bool) {
+        let (now, Disk { asked, spared, .. }) = (self.instant(), &mut self.nodes[node].disk);
+        let asked = if is_spare { spared } else { asked };
         let earlier = asked.get(&segment).copied();
-        if !Asked::counts(earlier, detour, now) {
-            return;
-        }
         let again = Asked::again(earlier, 1, now, was_cold);
         asked.insert(segment, again);
         if again.is_news(earlier) {
-            self.after(0, node, NodeEvent::Plan { is_due: false });
-        }
-    }
-
-    pub fn note_sought(&mut self, node: usize, segment: u32, detour: Detour) {
-        let now = self.instant();
-        if self.nodes[node].disk.detours.note_declined(segment, detour, now) {
             self.after(0, node, NodeEvent::Plan { is_due: false });
         }
     }
@@ -154,8 +138,11 @@ impl World {
         let (now, it) = (self.instant(), &mut self.nodes[node]);
         it.disk.asked.retain(|_, asked| asked.is_in_use(now));
         let served = it.layout.clone();
-        let next =
-            self.table.next().map(|next| self.table.layout(&it.members, next, Some(&served)));
+        it.next_layout = self.table.next().map(|next| match it.next_layout.take() {
+            Some(own) if *own.placement.members() == it.members => own,
+            own => self.table.layout(&it.members, next, own.as_deref().or(Some(&served))),
+        });
+        let next = it.next_layout.clone();
         let layouts = match &next {
             Some(next) => vec![(next, Tense::Current), (&served, Tense::Leaving)],
             None => vec![(&served, Tense::Current)],
@@ -165,18 +152,20 @@ impl World {
             for &(segment, rank) in layout.shares.get(node).into_iter().flatten() {
                 let (asked, is_held) = (it.disk.asked.get(&segment), it.disk.held(segment) > 0);
                 let bytes = self.table.sizes[segment as usize];
-                let is_in_use = asked.is_some();
+                let spared = it.disk.spared.get(&segment);
+                let is_in_use = asked.is_some() || spared.is_some_and(|it| !it.was_cold);
+                let is_sought = spared.is_some_and(|it| it.is_recent(now));
                 let calls_per_second = asked.map_or(0.0, |it| it.calls_per_second(now));
                 let asked =
                     asked.filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
                 let is_missed = asked.is_some_and(|asked| asked.was_cold) && !is_starting;
                 let is_new = self.table.new_segment() == Some(segment);
                 let (urgency, holding) = (Urgency::of(is_missed, is_new), Holding::Part);
-                let is_sought = it.disk.detours.miss(segment, now);
+                let takes_turns = layout.takes_turns(segment, rank);
                 let want = |role| {
-                    let is_joining = it.stage == LifeStage::Joining;
+                    let is_counted_on = takes_turns || it.stage == LifeStage::Joining;
                     let want = Want { holding, role, bytes, is_in_use, calls_per_second, is_held };
-                    (segment, want, urgency.of_copy(role, is_joining, is_sought))
+                    (segment, want, urgency.of_copy(role, is_counted_on, is_sought))
                 };
                 let tense = match tense == Tense::Current && next.is_some() {
                     true if is_new => Tense::New,
@@ -185,13 +174,15 @@ impl World {
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
                 let role = Role::of(rank, tense, asked.is_some(), has_copy);
-                let role = Role::of_sought(role, it.disk.detours.need(segment, now));
+                let role = Role::at_least_second(role, is_sought);
                 let is_next = || {
                     let mut before = layout.receivers(segment).take_while(|peer| *peer != id(node));
                     before.all(|peer| it.owed_since.contains_key(&index(peer)))
                 };
                 let is_receiver = is_new && layout.receivers(segment).contains(&id(node));
-                wanted.extend(Role::of_receiver(role, tense, is_receiver, is_next).map(want));
+                wanted.extend(
+                    Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next).map(want),
+                );
             }
             let replicas =
                 it.disk.replica.is_needed(now).then(|| layout.placement.replicas_of(id(node)));
@@ -323,7 +314,7 @@ impl World {
         let requests = match (holder, copy.urgency) {
             (Some(_), _) => 1,
             (None, Urgency::Missed) => 40,
-            (None, Urgency::Spare) => 4,
+            (None, Urgency::Sought | Urgency::Spare) => 4,
             (None, _) => 8,
         };
         let left = self.table.sizes[segment as usize] - copy.offset;
@@ -336,6 +327,8 @@ impl World {
                 refusal + turns + self.read_store(node, segment, bytes, true)
             }
         };
+        let is_blind = self.has_bug(Bug::CopiesWhenBusy);
+        let busy = if is_blind { 0.0 } else { self.nodes[node].cores.busy(self.now) };
         let (cores, it) = (self.schedule.workload.cores() as u16, &mut self.nodes[node]);
         if urgency == Urgency::Missed || it.disk.copies_with_all {
             it.disk.ration.earn(bytes, it.disk.copies_with_all);
@@ -343,7 +336,7 @@ impl World {
         if urgency.is_paced(&it.members, is_first) {
             let resume_at = it.disk.resume_at.entry(urgency).or_default();
             *resume_at = self.now.max(*resume_at)
-                + urgency.least_time(bytes, cores, it.stage).as_micros() as Time;
+                + urgency.least_time(bytes, cores, busy).as_micros() as Time;
             delay = delay.max(*resume_at - self.now);
         }
         self.after(delay, node, NodeEvent::ChunkArrives { segment, copy });
@@ -364,6 +357,9 @@ impl World {
         let has_come = has_store || copy.is_from_peer;
         copy.offset += copy.chunk;
         let (bytes, is_whole) = (copy.chunk, copy.offset == self.table.sizes[segment as usize]);
+        if has_come && self.schedule.cloud.has_hidden_costs && urgency.yields() {
+            self.interrupt(node, bytes / TAKEN_BYTES_PER_CPU_US);
+        }
         if has_come {
             self.make_room(node, bytes);
             *self.nodes[node].disk.held.entry(segment).or_default() += bytes;

@@ -71,6 +71,26 @@ fn a_zone_that_is_lost_and_returns_fails_no_query_elsewhere_and_slows_them_for_3
     }
 }
 
+/// H168. Real nodes reach their peak with nine tenths of their cores busy, and the model's with all.
+/// The disks follow the manual's rule.
+#[test]
+fn at_three_fifths_of_the_peak_a_lost_zone_or_a_slow_node_fails_no_query_elsewhere() {
+    use Trouble::*;
+    let cases = [(Dies, 3, Some(Bug::CopiesWhenBusy)), (Pauses, 3, None), (Drags, 99, None)];
+    for (trouble, every, bug) in cases {
+        let schedules = clusters(|schedule| {
+            strike(schedule, trouble, every, 2 * SECOND..22 * SECOND);
+            (schedule.load, schedule.disk_shares) = (0.55, 3.75);
+            schedule.cloud.has_hidden_costs = true;
+        });
+        check(&schedules, bug, |record| {
+            let record = record.of_nodes(|node| trouble == Drags || node % 3 > 0);
+            let is_early = |second: &usize| (1..5).contains(second) || (21..25).contains(second);
+            record.failed() == 0 && record.bad_seconds(TARGET_MS).iter().all(is_early)
+        });
+    }
+}
+
 #[test]
 fn with_room_for_two_copies_a_lost_zone_sends_no_query_to_the_store_for_the_index() {
     let schedules = clusters(|schedule| {
@@ -104,16 +124,15 @@ fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
     check(&schedules, Some(Bug::NeverHandsOver), |record| record.bad_seconds(TARGET_MS).is_empty());
 }
 
-/// Known bug H120. A change of a policy gives each seed another run, so this tries many.
+/// H120. A change of a policy gives each seed another run, so this tries many.
 #[test]
-#[should_panic(expected = "has a slow second")]
 fn the_nodes_are_doubled_and_halved_without_one_with_every_seed() {
     let large = clusters(double_and_halve).into_iter().filter(|it| it.nodes == 12).collect_vec();
     let is_slow = |&seed: &u64| {
         let mut records = large.iter().map(|it| run(&Schedule { seed, ..it.clone() }));
         records.any(|record| !record.bad_seconds(TARGET_MS).is_empty())
     };
-    assert_eq!((6..50).find(is_slow), None, "this seed has a slow second");
+    assert_eq!((6..50).into_par_iter().find_first(is_slow), None, "this seed has a slow second");
 }
 
 /// The store takes so long to give one copy of the index.
@@ -162,7 +181,7 @@ fn such_a_restart_is_over_in_time_with_every_seed() {
 }
 
 fn overload(schedule: &mut Schedule) {
-    (schedule.load, schedule.disk_shares) = (0.7, 4.0);
+    (schedule.load, schedule.disk_shares) = (0.9, 4.0);
     strike(schedule, Trouble::Crowded, 1, 2 * SECOND..10 * SECOND);
 }
 

@@ -123,6 +123,12 @@ impl Record {
         self.seconds[seconds].iter().flatten().filter(|query| query.latency.is_some()).count()
     }
 
+    /// How many of those took at most so many ms.
+    pub fn timely_in(&self, seconds: Range<usize>, bound_ms: Time) -> usize {
+        let latencies = self.seconds[seconds].iter().flatten().filter_map(|query| query.latency);
+        latencies.filter(|latency| *latency <= bound_ms * MS).count()
+    }
+
     /// The p99, in ms, of the answers to the queries that were due in these `seconds`.
     pub fn p99_ms_in(&self, seconds: Range<usize>) -> Time {
         p99_ms(&self.seconds[seconds].concat(), |it| it.latency)

@@ -23,11 +23,12 @@ impl Schedule {
         let zone =
             node.checked_rem(self.cloud.zones).filter(|_| self.bug != Some(Bug::IgnoresZones));
         let zone = zone.map(|zone| zone as u32);
-        // Without a size, a node cannot do without the others, and so the table lies on all.
         let disk_mib = (self.disk_shares * (SHARE_BYTES >> 20) as f64) as u32;
         let size =
             Capacity { disk_mib, memory_mib: disk_mib / 5, cores: self.workload.cores() as u16 };
-        let size = if self.cloud.zones > 0 { size } else { Capacity::default() };
+        // Without memory, a node cannot do without the others, and so the table lies on all.
+        let size =
+            if self.cloud.zones > 0 { size } else { Capacity { disk_mib, ..Capacity::default() } };
         (id(node), Profile { stage, zone, size, ..Profile::new(id(node), None, None) })
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::admission::{Bill, Priority, Timing};
+use lakepin_serving::admission::{Bill, Priority, Refused, Timing};
 use lakepin_serving::placement::OWNERS;
 use lakepin_serving::routing::*;
 use lakepin_serving::spread::Spread;
@@ -52,7 +52,7 @@ struct SentCall {
     node: usize,
     items: Vec<u32>,
     may_decline: bool,
-    detour: Option<Detour>,
+    spare: Vec<u32>,
     has_arrived: bool,
     has_ended: bool,
     timing: Timing,
@@ -88,6 +88,7 @@ struct QueryRoutes {
     layout: Rc<Layout>,
     /// Under [`Bug::CoordinatorsStandIn`], the node that follows the owners on every route.
     stand_in: Option<NodeId>,
+    takes_turns: bool,
 }
 
 impl Routes for QueryRoutes {
@@ -100,8 +101,12 @@ impl Routes for QueryRoutes {
         self.layout.placement.nodes(item).take(length).chain(self.stand_in)
     }
 
-    fn has_owned(&self, item: u32, node: NodeId) -> bool {
-        self.layout.placement.has_owned(item, node)
+    fn second_turn(&self, item: u32) -> Option<Turn> {
+        self.layout.placement.second_turn(item).filter(|_| self.takes_turns)
+    }
+
+    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
+        self.layout.placement.is_likely_warm(item, node)
     }
 
     fn may_read(&self, item: u32, node: NodeId) -> bool {
@@ -141,7 +146,8 @@ impl World {
         self.sent += 1;
         let (number, it) = (self.sent, &mut self.nodes[node]);
         let admits_all = self.schedule.bug == Some(Bug::AdmitsAll);
-        if !admits_all && it.gate.arrive(number, Priority::default()).is_err() {
+        let refused = (!admits_all).then(|| it.gate.arrive(number, Priority::default()).err());
+        if refused == Some(Some(Refused(number))) {
             return self.record.note_query(self.now, Outcome::failure(node));
         }
         let query = Query {
@@ -161,6 +167,7 @@ impl World {
         if admits_all {
             return self.start_stage(number);
         }
+        refused.flatten().inspect(|Refused(displaced)| self.end_query(*displaced, false));
         self.admit(node);
         if self.queries.get(&number).is_some_and(|query| query.stage == 0) {
             self.after(DEADLINE / 2, node, NodeEvent::Check { query: number, stage: 0 });
@@ -194,7 +201,8 @@ impl World {
         let (node, stage, layout) = (query.node, query.stage, query.layout.clone());
         let items = self.load.items(query.step(), &mut self.random);
         let stand_in = self.has_bug(Bug::CoordinatorsStandIn).then_some(id(node));
-        let (routes, seed) = (QueryRoutes { layout, stand_in }, self.random.u64(..));
+        let takes_turns = !self.has_bug(Bug::SecondOwnerIdles);
+        let (routes, seed) = (QueryRoutes { layout, stand_in, takes_turns }, self.random.u64(..));
         let work = RoundWork { light: true, isolate_from: None, seed };
         let round = self.with_view(node, |view| Round::start(routes, &items, work, view));
         self.after(
@@ -241,13 +249,13 @@ impl World {
             };
         }
         let known = query.calls.len();
-        while let Some(RoutedCall { node, items, may_decline, detour, .. }) = round.next_call() {
+        while let Some(RoutedCall { node, items, may_decline, spare, .. }) = round.next_call() {
             let (node, items) = (index(node), items.to_vec());
             let call = SentCall {
                 node,
                 items,
                 may_decline,
-                detour,
+                spare: spare.to_vec(),
                 has_arrived: false,
                 has_ended: false,
                 timing: Timing::default(),
@@ -304,8 +312,7 @@ impl World {
             let silent_for = silent_for.or(swamped_for).filter(|_| peer != node)?;
             Some(now - Duration::from_micros(silent_for))
         };
-        let is_blind = self.has_bug(Bug::OverlooksOwnQueue);
-        let lag = if is_blind { 0 } else { self.nodes[node].cores.lag() };
+        let lag = self.nodes[node].cores.lag();
         let own_queue = &|| Duration::from_micros(lag);
         let outcome = act(&mut View { router: &mut router, silent_since, own_queue, now });
         self.nodes[node].router = router;
@@ -491,6 +498,7 @@ impl World {
             let slowness = self.nodes[node].slowness();
             let cores = &mut self.nodes[node].cores;
             cores.free -= 1;
+            cores.note_work(cpu * slowness, self.now);
             let stolen = cores.stolen;
             self.after(cpu * slowness, node, NodeEvent::WorkEnds { request, stolen });
         }
@@ -517,16 +525,20 @@ impl World {
         let would_decline = self.knows_store_is_lost(node)
             || (!cold.is_empty() && !self.has_bug(Bug::NeverDeclines));
         if call.may_decline && would_decline {
-            if let Some(detour) = call.detour.filter(|_| !self.has_bug(Bug::IgnoresDetours)) {
-                cold.iter().for_each(|(_, segment)| self.note_sought(node, *segment, detour));
+            let is_sought = |it: &(u32, u32)| call.spare.binary_search(&it.0).is_ok();
+            let sought = cold.into_iter().filter(is_sought).collect_vec();
+            if !self.has_bug(Bug::IgnoresSpareCalls) {
+                sought.into_iter().for_each(|(_, it)| self.note_asked(node, it, true, true));
             }
             return Request { phase: Phase::Declining, ..request };
         }
         let reads = query.step() == Step::Rows || !cold.is_empty();
-        let detour = call.detour;
-        let items = call.items.iter().filter(|_| query.step() == Step::Rank);
-        for segment in items.map(|item| query.layout.segments[*item as usize]).collect_vec() {
-            self.note_asked(node, segment, self.is_cold(node, segment), detour);
+        let items = (0..).zip(&call.items).filter(|_| query.step() == Step::Rank);
+        let segment = |(at, item): (u32, &u32)| {
+            (query.layout.segments[*item as usize], call.spare.binary_search(&at).is_ok())
+        };
+        for (segment, is_spare) in items.map(segment).collect_vec() {
+            self.note_asked(node, segment, self.is_cold(node, segment), is_spare);
         }
         let phase = if reads { Phase::Reading } else { Phase::Answering };
         Request { phase, ..request }

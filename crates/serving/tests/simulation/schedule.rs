@@ -41,6 +41,8 @@ pub struct Cloud {
     pub store_bytes_per_us: Option<u64>,
     /// The node that all queries are sent to, if there is no load balancer.
     pub only_coordinator: Option<usize>,
+    /// Whether a node pays for the copies that it takes in while no version waits.
+    pub has_hidden_costs: bool,
     pub steps: Vec<Operation>,
     /// The run lasts at least this long.
     pub lasts: Time,
@@ -89,6 +91,8 @@ pub enum Trouble {
     Pauses,
     /// Its work takes ten times as long.
     Slows,
+    /// Its work takes three times as long.
+    Drags,
     /// The store refuses it.
     LosesStore,
     /// It reaches its clients and the store, but no other node.
@@ -141,9 +145,11 @@ pub enum Bug {
     /// A router goes by a node's last few calls alone.
     ForgetsStalls,
     /// A node learns nothing from the calls that flee another's queue.
-    IgnoresDetours,
-    /// A router learns of its own node's queue only from replies.
-    OverlooksOwnQueue,
+    IgnoresSpareCalls,
+    /// A second owner is asked only when the first is slow or away.
+    SecondOwnerIdles,
+    /// Spare copies go on at full speed on a busy node.
+    CopiesWhenBusy,
 }
 
 impl Display for Schedule {

@@ -1,7 +1,6 @@
 //! Where a copy's chunks come from, and what they cost the peer that sends them.
 
 use lakepin_serving::residency::{BUSY_FROM, ReadPace, Urgency};
-use lakepin_serving::routing::Routes;
 
 use crate::queries::SILENT_AFTER;
 use crate::schedule::{Bug, SECOND, Time, Trouble};
@@ -17,9 +16,7 @@ const PEER_WAIT: Time = 2 * SECOND;
 
 impl World {
     pub fn route_of(&self, node: usize, segment: u32) -> Vec<usize> {
-        let layout = &self.nodes[node].layout;
-        let item = layout.segments.iter().position(|other| *other == segment);
-        item.into_iter().flat_map(|item| layout.placement.nodes(item as u32)).map(index).collect()
+        self.nodes[node].layout.route(segment).map(index).collect()
     }
 
     pub fn reaches(&self, node: usize, peer: usize) -> bool {

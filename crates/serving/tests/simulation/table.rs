@@ -46,6 +46,16 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn route(&self, segment: u32) -> impl Iterator<Item = NodeId> {
+        let item = self.segments.iter().position(|other| *other == segment);
+        item.into_iter().flat_map(|item| self.placement.nodes(item as u32))
+    }
+
+    pub fn takes_turns(&self, segment: u32, rank: usize) -> bool {
+        let item = || self.segments.iter().position(|other| *other == segment);
+        rank == 1 && item().is_some_and(|item| self.placement.takes_turns(item as u32, rank))
+    }
+
     pub fn receivers(&self, segment: u32) -> impl Iterator<Item = NodeId> {
         let item = self.segments.iter().rposition(|other| *other == segment);
         item.into_iter().flat_map(|item| self.placement.receivers(item as u32))
@@ -163,7 +173,11 @@ impl World {
             Some(_) => {
                 (self.table.served, self.table.committed_at, pause) =
                     (self.table.served + 1, None, COMMIT_EVERY);
-                (0..self.nodes.len()).for_each(|node| self.update_layout(node));
+                for node in 0..self.nodes.len() {
+                    let it = &mut self.nodes[node];
+                    it.layout = it.next_layout.take().unwrap_or(it.layout.clone());
+                    self.update_layout(node);
+                }
             }
         }
         (0..self.nodes.len())

@@ -83,6 +83,8 @@ pub struct Node {
     pub members: Arc<Members>,
     pub settling: Settling,
     pub layout: Rc<Layout>,
+    /// That of the version which queries are about to move to, once it has planned for that.
+    pub next_layout: Option<Rc<Layout>>,
     pub gate: Gate,
     pub router: Router,
     /// Since when each peer that does not answer has owed this node a reply.
@@ -139,6 +141,7 @@ impl Node {
             members: members.clone(),
             settling: Settling::new(members.nodes().len()),
             layout,
+            next_layout: None,
             gate: Gate::new(cores),
             router: Router::new(id(node), now),
             owed_since: HashMap::default(),
@@ -159,7 +162,11 @@ impl Node {
 
     /// Its work takes this many times as long.
     pub fn slowness(&self) -> Time {
-        if self.has(Trouble::Slows) { 10 } else { 1 }
+        match (self.has(Trouble::Slows), self.has(Trouble::Drags)) {
+            (true, _) => 10,
+            (_, true) => 3,
+            _ => 1,
+        }
     }
 
     pub fn is_away(&self) -> bool {
