@@ -62,6 +62,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [cache-keys](cache-keys.md) | What the key of a cached result must hold | Current |
 | [prompts](prompts.md) | Sentences and pictures, and the servers that encode them | Current |
 | [mining](mining.md) | Deep rankings, their separation, and the nearest of several examples | Current |
+| [recipes](recipes.md) | Why an engine makes the recipes' changes | Current |
 | [python-client](python-client.md) | The Python client | Current |
 
 ## Reading the table
@@ -99,6 +100,9 @@ at which it was written, even where its design is current. [The docs](../README.
 |---|---|---|
 | [publishing-without-a-race](publishing-without-a-race.md) | Publishing by a conditional write | Current, but [tagging-before-serving](tagging-before-serving.md) replaces its timing of tags |
 | [tagging-before-serving](tagging-before-serving.md) | Tagging a snapshot before it is served | Current |
+| [commits-by-consent](commits-by-consent.md) | Why lakepin commits to a table only with consent | Current |
+| [expiry-without-commits](expiry-without-commits.md) | Serving and publishing beside an expiry, without tags | Current |
+| [kept-names](kept-names.md) | Why a tag is searched only once it is kept | Current |
 | [registry](registry.md) | Which index a table has, among copies, clones and restores | Current |
 | [checking-the-registry](checking-the-registry.md) | What a model and a simulation found in the registry | Current |
 | [definitions](definitions.md) | Which definition a snapshot or a tag has | A kept tag bears its definition, and a takeover is confirmed |
@@ -112,11 +116,12 @@ at which it was written, even where its design is current. [The docs](../README.
 | Entry | Subject | Status |
 |---|---|---|
 | [serving](serving.md) | One model for routing, and one plan for residency | Current |
+| [taking-turns](taking-turns.md) | Two warm sides, copies in idle time, and the newest query first | Current |
 | [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
 | [handovers](handovers.md) | Zones, and nodes that join and leave | Current |
 | [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
 | [after-a-lost-zone](after-a-lost-zone.md) | What the survivors of a lost zone do to themselves, and a backlog that is announced | Current |
-| [detours](detours.md) | Where the cores go after a fault, and calls that only avoid a queue | Current |
+| [detours](detours.md) | Where the cores go after a fault, and calls that only avoid a queue | Its detours are replaced by [taking-turns](taking-turns.md) |
 | [unsteady-nodes](unsteady-nodes.md) | Nodes that lose time in bursts | Current |
 | [homes](homes.md) | A table on only some of a thousand nodes | Current |
 | [membership](membership.md) | How nodes find each other | Current, but [placement](placement.md) replaces its bound on load |
@@ -142,6 +147,7 @@ at which it was written, even where its design is current. [The docs](../README.
 |---|---|---|
 | [reference-workload](reference-workload.md) | The generated table, and how answers are checked | Current |
 | [time-of-the-checks](time-of-the-checks.md) | Running all checks side by side | Current |
+| [cores-of-their-own](cores-of-their-own.md) | Judging lateness apart from load, and records with too few answers | Current |
 | [structure](structure.md) | Names, the stages of a query, and circles of imports | Current |
 | [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
 | [checking-0.5.0](checking-0.5.0.md) | The independent check of every promise, with Spark as the writer and the truth | Current |

@@ -29,13 +29,16 @@ With a copy of 6 s, a prototype with the second fix alone missed in 3 of 64 sche
 **Cost.** While all nodes start, a stalled read of the store is not repeated on another cold node, and a paused owner holds its calls up for a second.
 A node that has been cut off empties its line faster. At half of the peak, that lifted the others' p99 from 238 to 287 ms on average.
 
+## Doubling and halving, which is fixed
+
+Two of 32 schedules had one slow second. A commit came within half a second of the stop of twelve nodes, and the two nodes that had copied its segment were no longer on the route.
+A version's placement learned its former owners from the served version's, which lacks the new segment. It now learns them from its own earlier placement, and 88 of 88 schedules pass.
+
 ## What is left
 
-- **Doubling and halving.** Two of 32 schedules still have one slow second, and no failure. In both, a commit came within half a second of the stop of twelve nodes, and its version went ahead before the new segment's new owner had it.
-  Queries read the store meanwhile. In one, the two nodes that had copied it before the stop were not on its route. Why the placement had lost them was not traced.
 - **An overload.** In the two worst of 24 schedules, one and two of 72 segments were copied because queries had missed them on a further node. Before these fixes, the worst copied about one more. `an_overload_copies_nothing_with_every_seed` is expected to fail.
 
-**Tests.** `such_a_restart_is_over_in_time_with_every_seed` in `crates/serving/tests/simulation/events.rs` failed before. `the_nodes_are_doubled_and_halved_without_one_with_every_seed` is expected to fail.
+**Tests.** `such_a_restart_is_over_in_time_with_every_seed` in `crates/serving/tests/simulation/events.rs` failed before. So did `the_nodes_are_doubled_and_halved_without_one_with_every_seed`.
 `a_nodes_backlog_narrows_its_window_only_if_its_calls_meet_queues_too` is in `crates/serving/src/admission/tests.rs`.
 
 Two planted bugs did too little harm after these fixes and that for H121, and so were no longer caught.

@@ -1,4 +1,4 @@
-# H150: one coordinator refuses some queries while both owners have time (open)
+# H150: one coordinator refuses some queries while both owners have time
 
 **Found by** a model that ran the script of [H82](H82-refusals-while-the-second-owner-idles.md) again, on a release build and idle cores.
 
@@ -19,4 +19,6 @@ The simulation refuses 2% at that load, and none at 1.4 cores. The fix for H121 
 **A second attempt** counted each peer's open calls, and took each to cost what replies had lately shown, which needs no number of cores. In the test's ten runs, refusals fell from 694 to 14, or to 42 with the means taken at each reply.
 They ended only with a factor of 1.5 that nothing but this test justifies. Even without that factor, two other tests of the simulation no longer caught their planted bugs. It was not tried on real processes, and was not kept.
 
-**Test.** `a_third_node_can_use_over_four_fifths_of_both_owners` in `crates/serving/tests/simulation/busy_segment.rs`, which is expected to fail.
+**Test.** `a_third_node_can_use_over_four_fifths_of_both_owners` in `crates/serving/tests/simulation/busy_segment.rs`.
+
+**Fix.** The owners now [take turns](../taking-turns.md), so each gets half of the calls before any queue has formed. The test passes, and fails if the second owner idles. The real processes of the first paragraph were not run again.

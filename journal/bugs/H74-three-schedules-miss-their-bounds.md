@@ -45,3 +45,5 @@ Seed 8169 has no such test. It now keeps its bounds, also with 21 other streams,
 `a_small_cluster_with_small_disks_recovers_in_time` and `no_node_is_left_with_a_line_long_after_the_others` must pass. Both seeds of the latter failed without the fix.
 
 A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries.
+
+**Since the owners [take turns](../taking-turns.md),** the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, so its test now has to pass on 50 of them. The other two tests are still expected to fail. The 10,000 schedules were not run again.
