@@ -67,9 +67,9 @@ def test_glue_with_few_rights(tmp_path, aws):
         assert "does not list the table" in done.stdout and "glue:GetTables" in done.stderr
 
         lake.environment["AWS_ACCESS_KEY_ID"] = "reader"
-        assert "takes no commit from us" in lake.lakepin("doctor", "shut.frames", "--json").stdout
         service = Service(lake)
         service.index(table, *FRAME_INDEX)
+        assert "has refused them" in lake.lakepin("doctor", "shut.frames", "--json").stdout
         table.append(frames(1000, 500))
         check_queries(service, table, seed=1, total=30)
         assert not any(name.startswith("lakepin") for name in table.refresh().properties)
