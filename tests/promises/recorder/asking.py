@@ -83,6 +83,10 @@ class Asker:
             request["side_snapshots"] = {LABELS: side}
         if self._in(4):
             request["max_staleness_ms"] = self.rng.choice([0, 2000, 10_000, 70_000, 600_000])
+            # A strict bound is refused for a query that reads no head.
+            is_named = choice and "at_least" not in choice and choice != {"ref": "main"}
+            if is_named and kind != "subquery" and request["max_staleness_ms"] < 60_000:
+                del request["max_staleness_ms"]
         if kind not in ("mine", "batch"):
             request["deadline_ms"] = self.rng.choice([1000, 5000, 5000, 15_000])
             request["allow_partial"] = self._in(5)
