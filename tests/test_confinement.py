@@ -182,6 +182,7 @@ def test_no_commit_to_an_indexed_table_gets_other_files_served(lake):
     borrow_a_file(pointer, pay)
     move(lake, honest, "s3://lake/anywhere")
     honest.append(frames(0, 30))
+    lake.lakepin("index", "folders", "robots.honest", "--add=s3://lake/anywhere")
     index_without_limits(lake, *tables)
 
     service = Service(lake, nodes=1, indexers=0)

@@ -71,7 +71,9 @@ def test_the_reports_tell_of_a_version_whose_files_lie_in_an_earlier_folder(tmp_
         stop(service.indexers[0])
         if is_allowed:
             lake.environment["LAKEPIN_ALLOW_LOCATION"] = table.location()
-        relocate(lake, table, f"{table.location()}-2")
+        earlier = table.location()
+        relocate(lake, table, f"{earlier}-2")
+        lake.lakepin("index", "folders", NAME, f"--add={earlier}-2", f"--remove={earlier}")
         reports = [
             " ".join(index_status(lake, table)["warnings"]),
             lake.lakepin("keep", NAME, "--list").stdout,

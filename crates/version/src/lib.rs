@@ -26,6 +26,7 @@ pub use commands::bind::{BindOptions, bind};
 pub use commands::choosing::{Chosen, CommitChoice, choose_commits, finish_choice};
 pub use commands::create::{CreateOptions, create, create_with};
 pub use commands::dropping::{DropOptions, Dropped, drop_index};
+pub use commands::folders::change_folders;
 pub use commands::keep::{keep, release, release_with, require_keepable};
 pub use commands::orphans::{Orphan, orphans, remove_orphans};
 pub use commands::purging::{Remains, tend_drops, withdraw_objections};
@@ -49,6 +50,7 @@ pub use storage::reports::{
     DAMAGE_EXTENSION, WANTED_EXTENSION, report_damage, request_pin, request_version,
 };
 pub use storage::store::IndexStore;
+pub use stored::accepted::Accepted;
 pub use stored::cells::{CellDirectory, Level};
 pub use stored::consent::{Consent, Withheld, is_of_old_trino};
 pub use stored::definition::defaults::{Defaults, Kinds};

@@ -7,14 +7,15 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::accepted::TableFolders;
 use super::clouds::{BucketSettings, OnMove};
 use super::grant::{Grant, Grants, Renew};
 use super::http::Transport;
 use super::location::{Bucket, Location, Service};
-use super::scope::{AllowedFolders, Purpose};
+use super::scope::{AllowedFolders, Purpose, Surroundings};
 use crate::aws::Sessions;
 use crate::error::with_causes;
-use crate::{Error, Properties, Result, settings};
+use crate::{Error, Properties, Result, TableName, settings};
 
 #[derive(Clone, Default)]
 pub(super) struct StoreAccess {
@@ -25,6 +26,8 @@ pub(super) struct StoreAccess {
     pub scope: Option<Arc<AllowedFolders>>,
     /// Until when the scope is taken to know of every other table.
     pub assured_until: Option<Instant>,
+    /// The table's name and the other tables, with which another scope is made.
+    pub among: Option<(TableName, Arc<Surroundings>)>,
     transport: Arc<Mutex<Option<Transport>>>,
     aws: Arc<Sessions>,
     clients: Arc<Mutex<HashMap<Bucket, Clients>>>,
@@ -90,6 +93,13 @@ impl StoreAccess {
 
     pub fn confined(self, scope: Arc<AllowedFolders>) -> Self {
         Self { scope: Some(scope), ..self }
+    }
+
+    /// Gives its scope other accepted folders.
+    pub fn accept(&mut self, accepted: Option<TableFolders>) {
+        let (Some(old), Some((name, surroundings))) = (&self.scope, &self.among) else { return };
+        let (new, assured_until) = surroundings.scope(old.folders.accepting(accepted), name);
+        (self.scope, self.assured_until) = (Some(Arc::new(new)), assured_until);
     }
 
     /// The locations that the catalog vends credentials for.

@@ -6,14 +6,13 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use iceberg::spec::TableMetadata;
 use parking_lot::{Mutex, RwLock};
-use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::Storage;
 use super::access::StoreAccess;
 use super::homes::{Doubt, Home, Neighbourhood, Neighbours};
 use super::readers::Readers;
-use super::scope::{Allowed, AllowedFolders, Folders};
+use super::scope::{Allowed, AllowedFolders, Folders, Surroundings};
 use crate::TableName;
 
 /// A table's state as a catalog gives it.
@@ -46,25 +45,24 @@ type InUse = HashMap<(TableName, Uuid), Weak<RwLock<StoreAccess>>>;
 pub struct TableStorages {
     in_use: Mutex<InUse>,
     allowed: Allowed,
-    /// None if all tables have the same readers.
-    readers: Option<Readers>,
-    neighbours: Mutex<Arc<Neighbours>>,
+    others: Arc<Surroundings>,
 }
 
 impl TableStorages {
     /// Those of tables that may also use what is `allowed`.
     pub fn new(allowed: Allowed, readers: Option<Readers>) -> Self {
-        Self { allowed, readers, ..Self::default() }
+        let others = Arc::new(Surroundings { readers, ..Surroundings::default() });
+        Self { allowed, others, ..Self::default() }
     }
 
     /// Whether tables have different readers, so that each must know where the others lie.
     pub fn needs_homes(&self) -> bool {
-        self.readers.is_some()
+        self.others.readers.is_some()
     }
 
     /// Whether all who may search `table` may search `other`.
     pub fn opens_to_readers_of(&self, table: &TableName, other: &TableName) -> bool {
-        self.readers.as_ref().is_none_or(|readers| readers.opens_to_readers_of(table, other))
+        self.others.readers.as_ref().is_none_or(|readers| readers.opens_to_readers_of(table, other))
     }
 
     /// The doubts about `homes` that matter to the tables in use.
@@ -72,19 +70,19 @@ impl TableStorages {
         let in_use = self.in_use.lock().clone();
         let doubts = in_use.into_iter().filter_map(|((name, _), access)| {
             let folder = access.upgrade()?.read().scope.as_ref()?.folders.place();
-            Some(Neighbourhood::doubts(&name, &folder, homes, self.readers.as_ref()?))
+            Some(Neighbourhood::doubts(&name, &folder, homes, self.others.readers.as_ref()?))
         });
         doubts.flatten().collect()
     }
 
     /// Confines every table anew, by `neighbours`.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
-        *self.neighbours.lock() = Arc::new(neighbours);
+        *self.others.neighbours.lock() = Arc::new(neighbours);
         let in_use = self.in_use.lock().clone();
         for ((name, _), access) in in_use {
             let Some(access) = access.upgrade() else { continue };
             let Some(old) = access.read().scope.clone() else { continue };
-            let (new, assured_until) = self.scope(old.folders.clone(), &name);
+            let (new, assured_until) = self.others.scope(old.folders.clone(), &name);
             let mut access = access.write();
             // A load may have shown other folders meanwhile.
             if access.scope.as_ref() == Some(&old) {
@@ -92,15 +90,6 @@ impl TableStorages {
                 (access.scope, access.assured_until) = (Some(scope), assured_until);
             }
         }
-    }
-
-    /// The scope of a table, and until when it is assured.
-    fn scope(&self, folders: Folders, name: &TableName) -> (AllowedFolders, Option<Instant>) {
-        let Some(readers) = &self.readers else {
-            return (AllowedFolders { folders, neighbourhood: None }, None);
-        };
-        let neighbours = self.neighbours.lock().clone();
-        (folders.among(name, &neighbours, readers), neighbours.valid_until)
     }
 
     /// The folders of the `table` that was `loaded`, whose metadata gives that UUID and `location`.
@@ -141,10 +130,12 @@ impl TableStorages {
             access
         });
         let mut known = access.write();
+        let folders = folders.accepting(known.scope.as_ref().and_then(|it| it.folders.accepted()));
+        newest.among = Some((name.clone(), self.others.clone()));
         (newest.scope, newest.assured_until) = match &known.scope {
             Some(scope) if scope.folders == folders => (known.scope.clone(), known.assured_until),
             _ => {
-                let (scope, assured_until) = self.scope(folders, name);
+                let (scope, assured_until) = self.others.scope(folders, name);
                 (Some(Arc::new(scope)), assured_until)
             }
         };

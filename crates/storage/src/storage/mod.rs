@@ -1,5 +1,6 @@
 //! Reaches the files that Iceberg locations name, in an object store or on the local file system.
 
+mod accepted;
 mod access;
 mod by_table;
 mod clouds;
@@ -32,6 +33,7 @@ use parking_lot::RwLock;
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
+pub use self::accepted::TableFolders;
 use self::access::StoreAccess;
 pub use self::by_table::{LoadedTable, TableStorages};
 pub use self::conditional::{FileLook, Revision};
@@ -145,6 +147,29 @@ impl Storage {
             return Err(Error::Catalog(cause.into()));
         }
         Ok(confines)
+    }
+
+    /// Confines this table's storage, and all its clones, to the folders that are `accepted` for its index.
+    /// Until then, or with none, it reaches the [present ones](Self::present_folders).
+    pub fn accept(&self, accepted: Option<TableFolders>) {
+        if self.access.read().scope.as_ref().is_some_and(|it| !it.folders.has_accepted(&accepted)) {
+            self.access.write().accept(accepted);
+        }
+    }
+
+    /// The folder in which the catalog shows this storage's table, and those that it vends credentials for.
+    pub fn present_folders(&self) -> TableFolders {
+        self.access.read().scope.as_ref().map(|it| it.folders.present()).unwrap_or_default()
+    }
+
+    /// The first of those alone, if it is one that a catalog would choose for the table's name.
+    pub fn namesake_folders(&self) -> TableFolders {
+        self.access.read().scope.as_ref().map(|it| it.folders.namesake()).unwrap_or_default()
+    }
+
+    /// Those parts of the table's own folder that it does not reach.
+    pub fn unaccepted_folders(&self) -> Vec<String> {
+        self.access.read().scope.as_ref().map(|it| it.folders.unaccepted()).unwrap_or_default()
     }
 
     fn store(&self, located: &Location, location: &str) -> Result<Arc<dyn ObjectStore>> {

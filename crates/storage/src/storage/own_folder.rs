@@ -3,6 +3,9 @@
 //! A writer can move a table anywhere with one commit, and can rewrite whatever the table records of
 //! its past. Only the table's name is the catalog's word.
 
+use std::collections::BTreeSet;
+
+use super::accepted::{TableFolders, spelling};
 use super::location::Location;
 use super::place::CanonicalPath;
 use crate::TableName;
@@ -15,6 +18,10 @@ pub(super) const DATA: &str = "data";
 pub(super) struct OwnFolder {
     /// It is without links.
     pub folder: Location,
+    /// Whether a catalog would choose it for the table's name.
+    pub is_namesake: bool,
+    spelled: String,
+    has_last_slash: bool,
     rows: RowFolders,
 }
 
@@ -39,7 +46,30 @@ impl OwnFolder {
         } else {
             RowFolders::InData
         };
-        Some(Self { folder, rows })
+        let is_namesake = is_named_after(&CanonicalPath::of(&folder), table);
+        Some(Self {
+            spelled: spelling(folder_of(metadata_file), &folder),
+            has_last_slash: folder.bucket.is_some()
+                && [folder_of(metadata_file), location].iter().any(|it| it.ends_with('/')),
+            is_namesake,
+            folder,
+            rows,
+        })
+    }
+
+    /// The parts of it that are the table's.
+    pub fn parts(&self) -> TableFolders {
+        let whole = BTreeSet::from([self.spelled.clone()]);
+        match self.rows {
+            RowFolders::Nowhere => TableFolders { metadata: whole, ..TableFolders::default() },
+            RowFolders::InData => {
+                // Some writers keep the last slash of a location, and add another.
+                let slashes = ["/"].into_iter().chain(self.has_last_slash.then_some("//"));
+                let all = slashes.map(|slash| format!("{}{slash}{DATA}", self.spelled)).collect();
+                TableFolders { all, metadata: whole }
+            }
+            RowFolders::Anywhere => TableFolders { all: whole, ..TableFolders::default() },
+        }
     }
 
     /// Whether the rows of `file` count as the table's.
@@ -121,6 +151,11 @@ mod tests {
                 own.as_ref().unwrap().gives_rows_of(&file)
             });
             assert_eq!(found, gives, "{folder} {location}");
+            let accepted = ["data/a=1/f", "imports/data/f"].map(|file| {
+                let parts = own.as_ref().unwrap().parts();
+                parts.all.iter().any(|it| crate::is_within(&url(&format!("{folder}/{file}")), it))
+            });
+            assert_eq!(accepted, gives, "{folder} {location}");
         }
     }
 }

@@ -1,13 +1,16 @@
 //! Where the files of a table may lie.
 //!
 //! A table's writers choose every location in its metadata, its manifests and its properties, and
-//! we would follow them with our own credentials. So the limits come only from the catalog and the
-//! operator.
+//! we would follow them with our own credentials. So the limits come only from the operator, who
+//! accepts the folders of each index. A table without one reaches where the catalog shows it.
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use uuid::Uuid;
 
+use super::accepted::{TableFolders, parse_folder, places, spelling};
 use super::homes::{Neighbourhood, Neighbours};
 use super::location::Location;
 use super::own_folder::{OwnFolder, folder_of};
@@ -30,19 +33,33 @@ pub struct Allowed {
 impl Allowed {
     /// The word `none` names no folder, and leaves an index no other place than the usual ones.
     pub fn new(folders: &[String], index_location: Option<&str>) -> Result<Self> {
-        let parse = |folder: &str| {
-            if !folder.contains(":/") && !folder.starts_with('/') {
-                let remedy = "write s3://bucket/folder or an absolute path";
-                return Err(Error::Config(format!(
-                    "the location {folder:?} is relative: {remedy}"
-                )));
-            }
-            Location::parse(folder).map_err(|cause| Error::Config(cause.to_string()))
-        };
         let is_strict = folders.iter().any(|folder| folder.trim() == "none");
         let named = folders.iter().map(|folder| folder.trim()).filter(|folder| *folder != "none");
-        let folders = named.map(parse).collect::<Result<_>>()?;
-        Ok(Self { folders, index_location: index_location.map(parse).transpose()?, is_strict })
+        let folders = named.map(parse_folder).collect::<Result<_>>()?;
+        Ok(Self {
+            folders,
+            index_location: index_location.map(parse_folder).transpose()?,
+            is_strict,
+        })
+    }
+}
+
+/// What is known of all tables.
+#[derive(Default)]
+pub(super) struct Surroundings {
+    /// None if all tables have the same readers.
+    pub readers: Option<Readers>,
+    pub neighbours: Mutex<Arc<Neighbours>>,
+}
+
+impl Surroundings {
+    /// The scope of a table, and until when it is assured.
+    pub fn scope(&self, folders: Folders, name: &TableName) -> (AllowedFolders, Option<Instant>) {
+        let Some(readers) = &self.readers else {
+            return (AllowedFolders { folders, neighbourhood: None }, None);
+        };
+        let neighbours = self.neighbours.lock().clone();
+        (folders.among(name, &neighbours, readers), neighbours.valid_until)
     }
 }
 
@@ -67,8 +84,10 @@ pub(super) struct AllowedFolders {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Folders {
     own: Option<OwnFolder>,
-    /// Those that the catalog vends credentials for.
-    vended: Vec<Location>,
+    /// Those that the catalog vends credentials for, each with its name.
+    vended: Vec<(Location, String)>,
+    /// Those of its index, which take the place of both.
+    accepted: Option<Accepted>,
     allowed: Vec<Location>,
     /// Tables may lie under these too, so they give no rows.
     indexes: Vec<Location>,
@@ -77,6 +96,13 @@ pub(super) struct Folders {
     /// If not, a folder of that name need not lie in a `_lakepin`, so that an `--index-location` in
     /// the table's bucket needs to be given only once.
     is_strict: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Accepted {
+    named: TableFolders,
+    all: Vec<Location>,
+    metadata: Vec<Location>,
 }
 
 /// Where a table's files may lie, as of one moment. Equal ones judge alike.
@@ -139,8 +165,8 @@ const FOREIGN: &str =
     "the snapshot has files that may be another table's: `lakepin doctor` names them";
 const CLOSED: &str = "which the access policy closes to readers of this table";
 const OUTSIDE: &str = "lies outside the locations that this table may use";
-const REMEDY: &str = "If it belongs there, as after a move or a replace of the table, name its folder in \
-     --allow-location for every lakepin process";
+const REMEDY: &str = "If it belongs there, as after a move or a replace of the table, accept its folder \
+     with `lakepin index folders TABLE --add FOLDER`, or for all tables with --allow-location";
 
 impl Folders {
     /// Those of the table whose `metadata_file` the catalog names, and for which it has `vended`
@@ -153,12 +179,14 @@ impl Folders {
         allowed: &Allowed,
     ) -> Self {
         let parse = |folder: &str| Some(Location::parse(folder).ok()?.without_links());
+        let named = |folder| parse(folder).map(|place| (place.clone(), spelling(folder, &place)));
         let beside = indexes_beside(folder_of(metadata_file)).and_then(|folder| parse(&folder));
         Self {
             own: OwnFolder::new(table, metadata_file, location),
             index_name: uuid.map(|uuid| uuid.to_string()),
             is_strict: allowed.is_strict,
-            vended: vended.filter(|prefix| prefix.contains("://")).filter_map(parse).collect(),
+            vended: vended.filter(|prefix| prefix.contains("://")).filter_map(named).collect(),
+            accepted: None,
             allowed: allowed.folders.iter().map(Location::without_links).collect(),
             indexes: allowed
                 .index_location
@@ -173,13 +201,49 @@ impl Folders {
         self.own.as_ref().map(|own| &own.folder)
     }
 
-    /// Those that the catalog or the operator has given.
-    fn given(&self) -> impl Iterator<Item = &Location> {
-        self.vended.iter().chain(&self.allowed)
+    /// The same with other `accepted` folders.
+    pub fn accepting(&self, accepted: Option<TableFolders>) -> Self {
+        let accepted = accepted.map(|named| {
+            let [all, metadata] = [&named.all, &named.metadata].map(|it| places(it).collect());
+            Accepted { named, all, metadata }
+        });
+        Self { accepted, ..self.clone() }
+    }
+
+    pub fn accepted(&self) -> Option<TableFolders> {
+        self.accepted.as_ref().map(|it| it.named.clone())
+    }
+
+    pub fn has_accepted(&self, folders: &Option<TableFolders>) -> bool {
+        self.accepted.as_ref().map(|it| &it.named) == folders.as_ref()
+    }
+
+    /// Those that it would reach if none were accepted, but for those of every table.
+    pub fn present(&self) -> TableFolders {
+        let mut folders = self.own.as_ref().map(OwnFolder::parts).unwrap_or_default();
+        self.vended.iter().for_each(|(_, name)| _ = folders.add(name));
+        folders
+    }
+
+    pub fn namesake(&self) -> TableFolders {
+        self.own.as_ref().filter(|it| it.is_namesake).map(OwnFolder::parts).unwrap_or_default()
+    }
+
+    /// The parts of its own folder that are neither accepted nor allowed.
+    pub fn unaccepted(&self) -> Vec<String> {
+        let (Some(own), Some(_)) = (&self.own, &self.accepted) else { return Vec::new() };
+        let TableFolders { all, metadata } = own.parts();
+        let lacks = |folder: &String, purpose| {
+            Location::parse(folder).is_ok_and(|place| !self.reach(&place, purpose))
+        };
+        let metadata = metadata.into_iter().filter(|it| lacks(it, Purpose::Other));
+        metadata.chain(all.into_iter().filter(|it| lacks(it, Purpose::Rows))).collect()
     }
 
     fn all(&self) -> impl Iterator<Item = &Location> {
-        self.own().into_iter().chain(self.given())
+        let accepted = self.accepted.iter().flat_map(|it| it.all.iter().chain(&it.metadata));
+        let vended = self.vended.iter().map(|(place, _)| place);
+        self.own().into_iter().chain(vended).chain(accepted).chain(&self.allowed)
     }
 
     fn reach(&self, file: &Location, purpose: Purpose) -> bool {
@@ -187,7 +251,17 @@ impl Folders {
             Purpose::Rows => own.gives_rows_of(file),
             Purpose::Other => file.is_within(&own.folder),
         };
-        self.own.as_ref().is_some_and(is_own) || self.given().any(|folder| file.is_within(folder))
+        let is_own = self.own.as_ref().is_some_and(is_own);
+        let holds = |folder: &Location| file.is_within(folder);
+        let is_given = match &self.accepted {
+            None => is_own || self.vended.iter().any(|(place, _)| holds(place)),
+            Some(Accepted { all, .. }) if purpose == Purpose::Rows => all.iter().any(holds),
+            // The catalog's own files must be read to learn that the table has moved.
+            Some(Accepted { all, metadata, .. }) => {
+                all.iter().chain(metadata).any(holds) || (is_own && is_metadata_file(file))
+            }
+        };
+        is_given || self.allowed.iter().any(holds)
     }
 
     /// An index stays where it was created, so it is known by its name and not by where the table is.
@@ -257,6 +331,11 @@ impl AllowedFolders {
         let rival = neighbourhood.rival_for(&place, &allowed).map(Objection::Rival);
         rival.or(outside).or(is_nested.then_some(Objection::Nested))
     }
+}
+
+fn is_metadata_file(file: &Location) -> bool {
+    let name = file.parts().last().unwrap_or_default();
+    name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz")
 }
 
 /// The default folder for the index of the table at `table`, unless that fills a whole bucket. It

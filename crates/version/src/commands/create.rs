@@ -18,6 +18,7 @@ use crate::storage::registry_file::RegistryFile;
 use crate::storage::store::IndexStore;
 use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
+use crate::stored::accepted::Accepted;
 use crate::stored::consent::Consent;
 use crate::stored::definition::{Definition, IndexSpec};
 use crate::stored::registry::{Registration, Registry};
@@ -58,6 +59,7 @@ pub async fn create_with(
     let wanted = Definition::new(catalog, &table, spec)?;
     let mut new = Registration::new(wanted.clone(), table.name.clone(), catalog.fingerprint());
     new.binding.commits = Consent::of(allows_commits, &table);
+    new.notes.folders = Some(Accepted::present(&table));
     restore_registries(catalog, &table).await?;
     if let Standing::Owns(index) = Index::find(catalog, table.clone()).await? {
         let is_own = is_own(catalog, &index).await?;

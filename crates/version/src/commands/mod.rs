@@ -6,6 +6,7 @@ pub(crate) mod choosing;
 pub(crate) mod create;
 pub(crate) mod deciding;
 pub(crate) mod dropping;
+pub(crate) mod folders;
 pub(crate) mod keep;
 pub(crate) mod orphans;
 pub(crate) mod purging;

@@ -52,9 +52,14 @@ impl Index {
         }
     }
 
+    /// The index of `table`, to whose folders that is confined from now on.
+    pub(super) async fn of(catalog: &Catalog, table: &Table) -> Result<Self> {
+        Self::likeliest(catalog, table).await.inspect(Self::confine_table)
+    }
+
     /// Of the indexes in several registries, one that is bound to this address goes first, and then the
     /// one that the stamp names. A restore or a command at another address can bring any stamp.
-    pub(super) async fn of(catalog: &Catalog, table: &Table) -> Result<Self> {
+    async fn likeliest(catalog: &Catalog, table: &Table) -> Result<Self> {
         let (mut sources, stamp) = (RegistrySearch::of(catalog, table), properties::stamp(table));
         let (mut found, mut refusal) = (Vec::new(), Unindexed::from(table.name.clone()));
         let rank = |it: &Self| (!it.is_bound(), stamp.is_some_and(|id| id != it.registration.id));

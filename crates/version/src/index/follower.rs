@@ -76,6 +76,11 @@ impl Follower {
         self.latest.borrow().clone()
     }
 
+    /// That of the list of folders to which it has confined the table.
+    pub fn folders_revision(&self) -> u64 {
+        self.latest.borrow().registration.notes.folders_revision()
+    }
+
     /// Tells of each change to the table, the registration or the state.
     pub fn subscribe(&self) -> watch::Receiver<Index> {
         self.latest.subscribe()
@@ -122,6 +127,7 @@ impl Follower {
             index.note_order(&table, began);
             let is_news = has_changed || registration != index.registration;
             (index.table, index.registration, index.source) = (table, registration, source);
+            index.confine_table();
             is_news
         });
         *self.reads.shown_at.lock() = Some(began);

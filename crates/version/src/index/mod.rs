@@ -17,7 +17,7 @@ pub(crate) mod upgrading;
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Revision, Table};
+use lakepin_lake::{Revision, Table, TableFolders};
 use tokio::time::Instant;
 
 use crate::metadata::lag::precedes;
@@ -122,6 +122,20 @@ impl Index {
     /// The highest sequence number that the table is known to have given out.
     pub fn last_sequence_number(&self) -> i64 {
         self.table.metadata.last_sequence_number().max(self.state.table_sequence_number)
+    }
+
+    /// Where it may read its table's files, beside the folders that every table may use.
+    pub fn folders(&self) -> TableFolders {
+        self.accepted_folders().unwrap_or_else(|| self.table.storage.present_folders())
+    }
+
+    fn accepted_folders(&self) -> Option<TableFolders> {
+        self.registration.notes.folders.as_ref().map(|it| it.folders(&self.table))
+    }
+
+    /// Keeps every read of this process from the table to those.
+    fn confine_table(&self) {
+        self.table.storage.accept(self.accepted_folders());
     }
 
     /// The address of the table's catalog.

@@ -14,6 +14,7 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::index::upgrading::tags::EarlierRule;
 use crate::storage::upgrade::{self, Occasion};
+use crate::stored::accepted::Accepted;
 use crate::stored::log::versions::Versions;
 use crate::stored::registry::{Registration, Registry};
 
@@ -69,6 +70,7 @@ impl Index {
 /// its notes.
 fn upgraded(index: &Index, log: &Versions) -> Registration {
     let mut new = Registration { is_of_format_7: true, ..Registration::clone(&index.registration) };
+    new.notes.folders.get_or_insert_with(|| Accepted::present(&index.table));
     EarlierRule::new(index, log).write_down(&mut new.notes);
     new
 }

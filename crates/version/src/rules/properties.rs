@@ -16,6 +16,7 @@ use crate::metadata::locations::{is_folder_of, is_same_place, parent_of};
 use crate::metadata::mark::TagMark;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
+use crate::stored::accepted::Accepted;
 use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT, format_for, json};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::{LogHead, RecordedLog};
@@ -77,7 +78,13 @@ pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
     let is_its = |it: &Registration| {
         it.is_sound() && it.is_live() && folder(table).as_ref() == Some(&it.location)
     };
-    Ok(with_format(table, RECORD).filter(is_its))
+    Ok(with_format(table, RECORD).filter(is_its).map(without_folders))
+}
+
+/// The table's writers can change its record, so that accepts no folder.
+fn without_folders(mut record: Registration) -> Registration {
+    record.notes.folders = Some(Accepted::unknown());
+    record
 }
 
 /// Likewise, if it was recorded in an earlier format.
@@ -200,7 +207,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
             mark => note.holds_by_name || (!index.is_of_format_7 && mark == own_mark(note.mark)),
         }
     };
-    let mut record = index.clone();
+    let mut record = without_folders(index.clone());
     record.notes.planners.clear();
     record.notes.databases.clear();
     record.notes.kept_elsewhere.clear();

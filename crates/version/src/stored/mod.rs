@@ -1,5 +1,6 @@
 //! The types that are stored: the registry, the state with its log, and a version's root. They do no I/O.
 
+pub(crate) mod accepted;
 pub(crate) mod borrowing;
 pub(crate) mod cells;
 pub(crate) mod cleanup;

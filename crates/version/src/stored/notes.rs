@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::lag::SeenTable;
 use crate::metadata::since::Since;
+use crate::stored::accepted::Accepted;
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
 use crate::stored::tag_notes::TagNote;
@@ -30,6 +31,9 @@ pub struct Notes {
     pub announced: Option<Announcement>,
     /// A state with a lower generation may lack the last takeover, so it counts as lost.
     pub(crate) least_generation: u64,
+    /// Where the table's files may be read. Until its upgrade it has none, and reads where the table lies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub folders: Option<Accepted>,
     /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub homes: BTreeSet<String>,
@@ -102,6 +106,11 @@ impl Takeover {
 }
 
 impl Notes {
+    /// Rises with each change of the accepted folders.
+    pub fn folders_revision(&self) -> u64 {
+        self.folders.as_ref().map_or(0, |it| it.revision)
+    }
+
     /// The notes of the tags that `name` has been on one snapshot.
     pub fn tags_on(&self, name: &str, id: i64) -> impl Iterator<Item = &TagNote> + use<'_> {
         self.tags.get(name).into_iter().flatten().filter(move |note| note.snapshot_id == id)
@@ -232,6 +241,9 @@ impl Notes {
             all.takeovers.clone_from(&other.takeovers);
             all.announced.clone_from(&other.announced);
             all.least_generation = other.least_generation;
+        }
+        if other.folders_revision() > self.folders_revision() {
+            all.folders.clone_from(&other.folders);
         }
         all.homes.extend(other.homes.iter().cloned());
         all.planners

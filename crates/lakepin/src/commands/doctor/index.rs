@@ -9,7 +9,7 @@ use lakepin_version::{Index, Root};
 
 use super::lag::{self, SLOW_LAG};
 use super::{Check, Finding};
-use crate::commands::index::{bind_command, progress};
+use crate::commands::index::{bind_command, progress, unaccepted_move};
 use crate::commands::vectorless::Vectorless;
 use crate::commands::{refusals, shell_word};
 
@@ -42,6 +42,8 @@ pub async fn check(
         binding(index),
         location(table, &index.registration.location),
     ];
+    let moved = unaccepted_move(index);
+    findings.extend(moved.map(|(finding, remedy)| Check("folders").warning(finding, remedy)));
     findings.extend(lost_tags(index));
     findings.extend(refused_tag(index).await);
     findings.extend(vectors(index).await.unwrap_or_default());
@@ -72,7 +74,7 @@ async fn refused_tag(index: &Index) -> Option<Finding> {
         if let Ok(Some(cause)) = refusals::of_tag(index, &tag.name).await {
             return Some(Check("kept").warning(
                 format!("queries on {} are refused: {cause}", shell_word(&tag.name)),
-                "give every process the table's earlier folders with --allow-location",
+                "accept the table's earlier folders with `lakepin index folders`",
             ));
         }
     }

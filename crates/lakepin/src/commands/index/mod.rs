@@ -5,6 +5,7 @@ mod changes;
 mod columns;
 mod commits;
 mod dropping;
+mod folders;
 mod orphans;
 mod status;
 mod wait;
@@ -20,6 +21,7 @@ pub use binding::bind_command;
 use columns::{ColumnFlags, EditFlags};
 pub use commits::{EXPIRY_REMEDY, last_guards_remedy};
 pub use dropping::announce_a_last_guard;
+pub use folders::unaccepted_move;
 pub use status::progress;
 
 #[derive(clap::Subcommand)]
@@ -57,6 +59,8 @@ pub enum IndexCommand {
         #[arg(long)]
         unwitnessed: bool,
     },
+    /// List or change the folders from which an index may read its table's files
+    Folders(folders::Args),
     /// Say that an index belongs to this table in this catalog. That also undoes a drop
     Bind(binding::Args),
     /// Say whether lakepin may commit to the table. By default it does not
@@ -125,6 +129,7 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
             declaration.conclude(&catalog, &follower, &after).await
         }
         IndexCommand::Status { table, json } => status::print(&catalog, table, json).await,
+        IndexCommand::Folders(args) => folders::run(args, &catalog).await,
         IndexCommand::Orphans(args) => orphans::run(args, &catalog, settings).await,
         IndexCommand::Bind(args) => {
             binding::run(args, &catalog, settings.names_index_location).await

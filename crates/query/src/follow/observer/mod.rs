@@ -2,6 +2,7 @@
 
 mod checking;
 mod cuts;
+mod folders;
 mod reader;
 mod resolving;
 mod stand_in;
@@ -120,7 +121,17 @@ impl Observer {
         let hear = self.hear_from_other_readers(doubt_store);
         let (renew, trace) = (self.renew_trust(), Box::pin(self.trace_cuts()));
         let check = Box::pin(self.check_versions_in_turn());
-        tokio::join!(observe, hear, read_state, self.follow_progress(), renew, check, trace);
+        let folders = Box::pin(self.follow_folders());
+        tokio::join!(
+            observe,
+            hear,
+            read_state,
+            self.follow_progress(),
+            renew,
+            check,
+            trace,
+            folders
+        );
     }
 
     async fn read_table(&self, reader: &mut CatalogReader) -> Result<Observation> {

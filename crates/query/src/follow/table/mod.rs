@@ -61,7 +61,7 @@ impl FollowedTable {
         let objects =
             Objects::new(name.clone(), store, table.storage, cache.clone(), links.peers.clone());
         Ok(Arc::new(Self {
-            mounted: MountedVersions::new(name.clone(), objects.clone()),
+            mounted: MountedVersions::new(observer.clone(), objects.clone()),
             probe: StoreProbe::new(name.clone(), objects.clone(), state.subscribe()),
             share: residency.share_of(objects.clone()),
             name,

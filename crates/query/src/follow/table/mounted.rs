@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::failure::Result;
 use crate::follow::knowledge::state::TableState;
+use crate::follow::observer::Observer;
 use crate::mount::{Objects, Version};
 use crate::protocol::VersionName;
 
@@ -20,7 +21,7 @@ const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
 const MOST_VERSIONS: usize = 32;
 
 pub struct MountedVersions {
-    table: Arc<str>,
+    observer: Arc<Observer>,
     objects: Arc<Objects>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
     /// By snapshot, the version that last answered for its id. A tag's may be another.
@@ -39,8 +40,8 @@ struct Choice {
 }
 
 impl MountedVersions {
-    pub(super) fn new(table: Arc<str>, objects: Arc<Objects>) -> Self {
-        Self { table, objects, versions: Mutex::default(), chosen: Mutex::default() }
+    pub(super) fn new(observer: Arc<Observer>, objects: Arc<Objects>) -> Self {
+        Self { observer, objects, versions: Mutex::default(), chosen: Mutex::default() }
     }
 
     /// The version with this root, mounted on first use.
@@ -52,8 +53,13 @@ impl MountedVersions {
             mounting.used_at = Instant::now();
             mounting.version.clone()
         };
-        let name = || VersionName { table: self.table.clone(), root };
-        version.get_or_try_init(|| Box::pin(Version::open(&self.objects, name()))).await.cloned()
+        let mount = async || {
+            let name = VersionName { table: self.observer.name.clone(), root };
+            let version = Version::open(&self.objects, name).await?;
+            self.observer.confirm_refusal_of(&version).await;
+            Ok(version)
+        };
+        version.get_or_try_init(|| Box::pin(mount())).await.cloned()
     }
 
     /// Notes that `version` is the one that answers for its snapshot's id.
