@@ -44,7 +44,7 @@ def make(lake, service, spark, request, tmp_path):
 
     def view(view, rows):
         pq.write_table(rows, path := tmp_path / f"{view}.parquet")
-        spark.call("load", view, str(path))
+        spark.sql(f"CREATE OR REPLACE TEMPORARY VIEW {view} USING parquet OPTIONS (path '{path}')")
 
     def rows():
         found = sql("SELECT id, frame_id, boxes, until, speed FROM robots.frames")
