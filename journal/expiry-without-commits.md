@@ -48,4 +48,13 @@ I had first left the expiry out of the last. A history under faults then showed 
 
 ## Measured
 
-The study's script, on four cores of a busy machine with a debug build, one run each. In `eager`, 0 of 800 head queries and 0 of 149 jobs failed, against 248 and 81 before. A commit was searchable after 2.0 s, with a p99 of 2.9 s.
+The study's script, with a debug build and one run each. Several runs shared four cores of a busy machine, most of them with a build too, so the times say little. No answer was wrong.
+
+| Case | Without commits: head queries failed | Jobs failed | Append to searchable, p99 | With commits: any failed | p99 |
+|---|---|---|---|---|---|
+| `eager` | 0 of 800, against 248 before | 0 of 149, against 81 | 2.9 s | 0 | 23.2 s and 10.4 s, against 24.2 s for bb048b95 beside the second |
+| `busy` | 0 of 1,232 | 0 of 237 | 2.5 s | 0 | 16.0 s |
+| `small` | 14 of 990, while a compaction took 11 s to follow | 20 of 152 | 14.4 s | 0 | 15.3 s |
+| `idle` | 0 of 619 | 6 of 100 | | 0 | |
+
+`large` was not run. A first run of `busy` without commits ended when the script's own compaction lost to its writer. The three times of 14 to 16 s come from runs beside a build, and were neither traced nor compared with bb048b95.
