@@ -11,7 +11,6 @@ import pytest
 from changes import writer
 from changes.checks import index_folder, index_status, refusal
 from harness import Lake, Service, eventually
-from harness.known_bugs import known_bug
 from harness.processes import LAKEPIN
 
 FILES, FILE_ROWS = 4, 40_000
@@ -117,8 +116,7 @@ def test_an_indexer_sends_less_to_a_store_that_answers_too_late(own_lake: Lake, 
     time.sleep(10)
     own_lake.store("reset")
     time.sleep(20)
-    with known_bug("H73", "^AssertionError: assert", when=late == "deletes-"):
-        assert own_lake.store_stats(**reads)["requests"] < 100
+    assert own_lake.store_stats(**reads)["requests"] < 100
 
 
 def test_runs_over_many_random_keys_keep_to_the_indexers_memory(own_lake: Lake) -> None:

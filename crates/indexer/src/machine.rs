@@ -213,6 +213,11 @@ pub struct Permit {
 }
 
 impl Permit {
+    /// That of its task.
+    pub fn urgency(&self) -> Urgency {
+        self.demand.urgency
+    }
+
     /// Runs `task` on a thread of its own, where it may compute for long between awaits. Dropping
     /// the returned future stops the task at its next await. So does another table that needs
     /// the room, and then there is no value.

@@ -1,6 +1,7 @@
 //! One indexer's view of one index: what its planner and its worker share.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,8 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lakepin_blocks::{Block, ObjectId, ObjectRef, Reads, all};
 use lakepin_cells::Tree;
-use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
-use lakepin_pages::ReadLimit;
+use lakepin_lake::{Catalog, Error as LakeError, Storage, Table, TableName, Windows};
 use lakepin_version::{
     Error as VersionError, FileEntry, FileList, Follower, Index, IndexState, IndexStore,
     Registration, SegmentEntry, Timing, finish_choice,
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::demand::Urgency;
 use crate::machine::Machine;
 use crate::uploads::Uploads;
 use crate::work_folder::{FolderContents, WorkFolder};
@@ -43,8 +44,17 @@ const IN_USE_PAUSE: Duration = Duration::from_secs(1);
 /// The pauses before each removal of a purged index's folder.
 const SWEEP_PAUSES_S: [u64; 9] = [0, 1, 2, 4, 8, 15, 30, 60, 120];
 
-/// One index, for as long as it exists.
+/// One index, for as long as it exists. Tasks have [views](Self::for_tasks) of their own.
 pub struct Site {
+    /// The index's objects.
+    pub store: IndexStore,
+    /// That of the tasks whose view this is.
+    urgency: Option<Urgency>,
+    shared: Arc<SharedSite>,
+}
+
+/// What all views of a site have in common.
+pub struct SharedSite {
     /// Tells this site from those of other indexers and other tables.
     pub me: ObjectId,
     /// The table's catalog.
@@ -53,12 +63,12 @@ pub struct Site {
     pub timing: Timing,
     /// Where tasks run.
     pub machine: Arc<Machine>,
-    /// The index's objects.
-    pub store: IndexStore,
+    /// The index's objects, past the windows.
+    direct_store: IndexStore,
     /// Watches the uploads of those objects.
     pub uploads: Uploads,
-    /// How many reads of data files a task may have under way.
-    pub read_limit: Arc<ReadLimit>,
+    /// Those of its tasks, by urgency, so that no commit waits for a merge.
+    pub windows: [Windows; Urgency::ALL.len()],
     /// The index's tasks and lease.
     pub folder: WorkFolder,
     /// The table and the index's state.
@@ -83,6 +93,14 @@ pub struct Site {
     stirred_at: Mutex<Instant>,
     /// The state's generation and the registration when `table` was last sent, and when that was.
     announced: Mutex<((u64, Arc<Registration>), Instant)>,
+}
+
+impl Deref for Site {
+    type Target = SharedSite;
+
+    fn deref(&self) -> &SharedSite {
+        &self.shared
+    }
 }
 
 impl Site {
@@ -113,15 +131,15 @@ impl Site {
             follower => follower?,
         };
         let Index { table, registration, state, store, .. } = follower.latest();
-        Ok(Some(Arc::new(Self {
+        let shared = Arc::new(SharedSite {
             me: ObjectId::random(),
             catalog: catalog.clone(),
             timing,
             machine: machine.clone(),
             folder: WorkFolder::of(&store),
-            store,
+            direct_store: store.clone(),
             uploads: Uploads::default(),
-            read_limit: Arc::default(),
+            windows: Default::default(),
             table: watch::Sender::new(table),
             listing: watch::Sender::default(),
             look_now: Notify::new(),
@@ -134,12 +152,25 @@ impl Site {
             stirred_at: Mutex::new(Instant::now()),
             announced: Mutex::new(((state.generation, registration), Instant::now())),
             follower,
-        })))
+        });
+        Ok(Some(Arc::new(Self { store, urgency: None, shared })))
+    }
+
+    /// The view of the tasks of an `urgency`, whose reads and writes of data files, delete files and index
+    /// objects go through their windows. The planner's own requests and all signs of life pass those.
+    pub fn for_tasks(&self, urgency: Urgency) -> Arc<Self> {
+        let storage = self.direct_store.storage().through(&self.windows[urgency as usize]);
+        let store = IndexStore::at(storage, self.store.location());
+        Arc::new(Self { store, urgency: Some(urgency), shared: self.shared.clone() })
     }
 
     /// The table as it was last read.
     pub fn table(&self) -> Table {
-        self.table.borrow().clone()
+        let mut table = self.table.borrow().clone();
+        if let Some(urgency) = self.urgency {
+            table.storage = table.storage.through(&self.windows[urgency as usize]);
+        }
+        table
     }
 
     /// The latest state of the index. It may be newer than a table that was read earlier.
@@ -283,6 +314,16 @@ impl Site {
             }
             listings.changed().await.ok();
         }
+    }
+
+    /// Stores an object. The time limits of one that takes a single request start when that is sent.
+    pub async fn put(&self, object: ObjectId, bytes: Bytes) -> Result<()> {
+        if bytes.len() > Storage::PART_BYTES {
+            return Ok(self.uploads.watch(self.store.put(object, bytes)).await?);
+        }
+        let (location, length) = (self.store.location_of(object), bytes.len());
+        let put = self.uploads.watch(self.direct_store.put(object, bytes));
+        Ok(self.store.storage().in_turn(&location, length, put).await?)
     }
 
     /// Whether the store has an object that is not known to be damaged.

@@ -26,7 +26,7 @@ pub use catalog::Catalog;
 pub use lakepin_storage::settings::is_ignored_in_tables;
 pub use lakepin_storage::{
     Confines, Error, FileLook, Habits, LoadedTable, Properties, Readers, ReadingPolicy, Result,
-    Revision, Storage, StoredFile, TableFolders, TableName, is_within, longest_store_wait,
+    Revision, Storage, StoredFile, TableFolders, TableName, Windows, is_within, longest_store_wait,
     store_throttles,
 };
 pub use risks::Risk;

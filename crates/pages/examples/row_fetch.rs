@@ -53,8 +53,7 @@ async fn measure(path: &str, bytes: Bytes) -> Result<()> {
     let (store, size) = (Arc::new(InMemory::new()), bytes.len() as u64);
     store.put(&"file".into(), bytes.clone().into()).await?;
     let store: FindStore = Arc::new(move || Ok(store.clone()));
-    let source =
-        FileSource { store, path: "file".into(), location: path.into(), size, window: None };
+    let source = FileSource { store, path: "file".into(), location: path.into(), size };
 
     let reader = || ParquetRecordBatchReaderBuilder::try_new(bytes.clone())?.build();
     let start = ProcessTime::now();

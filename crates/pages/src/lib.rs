@@ -18,7 +18,6 @@ mod project;
 pub mod racing;
 mod scan;
 mod source;
-mod window;
 
 pub use error::{Error, Result};
 pub use fetch::{
@@ -29,4 +28,3 @@ pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};
 pub use scan::{PlannedScan, Scan, ScanOptions, has_partial_ids};
 pub use source::{FileSource, FindStore};
-pub use window::{ReadLimit, ReadWindow, Timeouts};

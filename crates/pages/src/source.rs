@@ -9,7 +9,6 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 
 use crate::error::{Error, Fault, Result};
-use crate::window::{ReadWindow, Timeouts};
 
 /// Gives a store, or why it cannot be reached.
 pub type FindStore =
@@ -26,8 +25,6 @@ pub struct FileSource {
     pub location: Arc<str>,
     /// Its length in bytes.
     pub size: u64,
-    /// Limits its reads, together with those of the same task's other files.
-    pub window: Option<Arc<ReadWindow>>,
 }
 
 impl FileSource {
@@ -36,19 +33,9 @@ impl FileSource {
         if range.end > self.size {
             return Err(self.corrupt(format!("it has {} bytes, and so lacks {range:?}", self.size)));
         }
-        match &self.window {
-            Some(window) => Box::pin(window.read(|it| self.send(range.clone(), Some(it)))).await,
-            None => self.send(range, None).await,
-        }
-    }
-
-    async fn send(&self, range: Range<u64>, timeouts: Option<Timeouts>) -> Result<Bytes> {
         metrics::counter!("lakepin_data_reads_total").increment(1);
         metrics::counter!("lakepin_data_read_bytes_total").increment(range.end - range.start);
-        let mut options = GetOptions::new().with_range(Some(range.clone()));
-        if let Some(timeouts) = timeouts {
-            options.extensions.insert(timeouts);
-        }
+        let options = GetOptions::new().with_range(Some(range.clone()));
         let store = (self.store)().map_err(|cause| self.unavailable(cause))?;
         let reply = store.get_opts(&self.path, options).await.map_err(|e| self.failed(e))?;
         if reply.meta.size != self.size || reply.range != range {

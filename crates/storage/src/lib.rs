@@ -19,5 +19,5 @@ pub use settings::Properties;
 pub use storage::{
     ANY_TABLE, Allowed, Confines, Doubt, FileLook, Grants, Habits, Home, LoadedTable, Neighbours,
     Readers, ReadingPolicy, Renew, Revision, Storage, StoredFile, TableFolders, TableStorages,
-    folder_of, indexes_beside, is_within, longest_store_wait, store_throttles,
+    Windows, folder_of, indexes_beside, is_within, longest_store_wait, store_throttles,
 };

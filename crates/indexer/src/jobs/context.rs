@@ -51,8 +51,7 @@ impl<'a> Context<'a> {
     pub async fn put(&self, (object, bytes): (ObjectRef, Bytes)) -> Result<ObjectRef> {
         self.await_uploads(PARALLEL_UPLOADS - 1).await?;
         let site = self.site.clone();
-        let put = async move { Ok(site.uploads.watch(site.store.put(object.id, bytes)).await?) };
-        let upload = tokio::spawn(put);
+        let upload = tokio::spawn(async move { site.put(object.id, bytes).await });
         self.uploads.borrow_mut().push_back(AbortOnDropHandle::new(upload));
         self.written.borrow_mut().push(object);
         Ok(object)
@@ -60,7 +59,7 @@ impl<'a> Context<'a> {
 
     /// Stores a large object that lies in a `file`.
     pub async fn put_file(&self, object: ObjectRef, file: File) -> Result<ObjectRef> {
-        let Site { store, uploads, .. } = &**self.site;
+        let (store, uploads) = (&self.site.store, &self.site.uploads);
         uploads.watch(store.storage().put_file(&store.location_of(object.id), file)).await?;
         self.written.borrow_mut().push(object);
         Ok(object)

@@ -296,7 +296,7 @@ impl Task {
 
     /// Runs the task on this machine. There is no outcome if it had to give way to another table.
     pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Option<TaskOutcome>> {
-        let site = site.clone();
+        let site = site.for_tasks(permit.urgency());
         permit
             .run(async move |pool| {
                 let context = Context::new(&site, &self.shape, pool)?;

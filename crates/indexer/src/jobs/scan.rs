@@ -7,7 +7,7 @@ use arrow::compute::filter_record_batch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{LiveFile, Table};
-use lakepin_pages::{FileSource, PlannedScan, Projection, ReadWindow, Scan, ScanOptions};
+use lakepin_pages::{PlannedScan, Projection, Scan, ScanOptions};
 use lakepin_version::{FileEntry, PageMapRef};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
@@ -93,11 +93,9 @@ pub fn open_all(
 ) -> impl Stream<Item = Result<PieceReader>> + use<> {
     let (table, projection) = (context.table.clone(), context.projection.clone());
     let (site, for_starts) = (context.site.clone(), context.site.clone());
-    let window = ReadWindow::new(site.read_limit.clone());
     // All is spawned, since the stream is not polled while a file is being read.
     let plan = move |piece| {
-        let planned =
-            Planned::new(site.clone(), table.clone(), projection.clone(), window.clone(), piece);
+        let planned = Planned::new(site.clone(), table.clone(), projection.clone(), piece);
         AbortOnDropHandle::new(tokio::spawn(planned))
     };
     let room = Arc::new(Semaphore::new(BYTES_AHEAD as usize));
@@ -124,7 +122,6 @@ impl Planned {
         site: Arc<Site>,
         table: Table,
         projection: Projection,
-        window: Arc<ReadWindow>,
         mut piece: FilePiece,
     ) -> Result<Self> {
         let FilePiece { file, positions, map_pages, page_map } = &piece;
@@ -135,7 +132,6 @@ impl Planned {
         };
         let options = ScanOptions { rows: Some(rows.clone()), map_pages: *map_pages, page_map };
         let source = table.storage.source(&file.location, file.size)?;
-        let source = FileSource { window: Some(window), ..source };
         let (scan, deleted) = tokio::join!(
             PlannedScan::new(&source, &projection, &file.facts, options),
             table.deleted_positions(file),

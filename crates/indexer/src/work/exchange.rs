@@ -240,9 +240,9 @@ impl TaskBatch {
     /// Stores objects that the planner made itself.
     pub async fn put(&self, objects: Vec<(ObjectRef, Bytes)>) -> Result<()> {
         self.spare(objects.iter().map(|(object, _)| *object));
-        let Site { store, uploads, .. } = &*self.exchange.site;
-        let puts = stream::iter(objects).map(|object| uploads.watch(store.keep(object)));
-        Ok(puts.buffer_unordered(PARALLEL_REQUESTS).try_collect::<Vec<_>>().await.map(drop)?)
+        let site = &self.exchange.site;
+        let puts = stream::iter(objects).map(|(object, bytes)| site.put(object.id, bytes));
+        puts.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
     }
 
     /// Gets a `task` of a `cohort` done, and returns the value of its job. An outcome can outlast the version

@@ -136,7 +136,7 @@ impl<'a> Worker<'a> {
         let suits = |offer: TaskOffer| {
             !(abstains && offer.demand.is_busy()) && (is_idle || !offer.is_backup())
         };
-        let mut open_since = HashMap::new();
+        let (mut open_since, mut run_by_others) = (HashMap::new(), 0);
         for (name, task) in
             listing.tasks.iter().filter(|(name, _)| !self.running.contains_key(name))
         {
@@ -144,8 +144,10 @@ impl<'a> Worker<'a> {
                 open_since.insert(*name, *self.open_since.get(name).unwrap_or(&Instant::now()));
             } else if task.offer.is_some() && !task.done {
                 self.saw_others_at = Some(listing.at);
+                run_by_others += usize::from(task.claim.is_some());
             }
         }
+        self.site.windows.iter().for_each(|windows| windows.share_with(run_by_others));
         self.open_since = open_since;
     }
 

@@ -122,8 +122,7 @@ impl TestFile {
         store.put(&path, bytes.clone().into()).await.unwrap();
         let found = store.clone();
         let find: FindStore = Arc::new(move || Ok(found.clone()));
-        let source =
-            FileSource { store: find, path, location, size: bytes.len() as u64, window: None };
+        let source = FileSource { store: find, path, location, size: bytes.len() as u64 };
         Self { store, source, facts: FileFacts::default(), bytes }
     }
 

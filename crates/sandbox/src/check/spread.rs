@@ -67,6 +67,7 @@ impl Samples {
 pub async fn run(args: ScanArgs, catalog: &CatalogConfig) -> Result<()> {
     let ScanArgs { table, scan_folders: folders, turn } = args;
     let generated = GeneratedTable::open(catalog, &table).await?;
+    generated.windows.share_with(turn.of as usize - 1);
     let (table, mut cases) = (generated.load().await?, Vec::new());
     for folder in &folders {
         cases.push(

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use iceberg::TableCreation;
-use lakepin_lake::{Catalog, CatalogConfig, Table, TableName};
+use lakepin_lake::{Catalog, CatalogConfig, Table, TableName, Windows};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
@@ -43,6 +43,8 @@ pub struct GeneratedTable {
     pub world: World,
     /// How many episodes send their frames at once.
     pub streams: NonZeroU64,
+    /// All of this process's reads and writes of the table's files go through them.
+    pub windows: Windows,
     /// What is known of immutable files, by location.
     manifests: Mutex<ManifestCache>,
     delete_files: Mutex<HashMap<String, Arc<RoaringTreemap>>>,
@@ -100,6 +102,7 @@ impl GeneratedTable {
             name: table.name.clone(),
             world: World::new(property(table, SEED_PROPERTY)?, dimensions.get(), vectors),
             streams: property(table, STREAMS_PROPERTY).unwrap_or(NonZeroU64::MIN),
+            windows: Windows::default(),
             manifests: Mutex::default(),
             delete_files: Mutex::default(),
         }))
@@ -114,7 +117,9 @@ impl GeneratedTable {
 
     /// The table as it is now.
     pub async fn load(&self) -> Result<Table> {
-        Ok(self.catalog.load(&self.name).await?)
+        let mut table = self.catalog.load(&self.name).await?;
+        table.storage = table.storage.through(&self.windows);
+        Ok(table)
     }
 }
 

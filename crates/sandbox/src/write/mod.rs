@@ -161,6 +161,7 @@ impl TableWriter {
     async fn change_once(&self) -> Result<()> {
         let args = &self.args;
         if args.rows > 0 {
+            self.generated.windows.share_with(args.turn.of as usize - 1);
             let table = self.generated.load().await?;
             let first = frames(&table)?;
             let frames = first..first + args.rows * args.turn.of;

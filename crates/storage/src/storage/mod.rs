@@ -18,6 +18,7 @@ mod own_folder;
 mod place;
 mod readers;
 mod scope;
+mod window;
 
 use std::io::Read;
 use std::ops::Range;
@@ -50,6 +51,7 @@ pub use self::readers::{Readers, ReadingPolicy};
 pub use self::scope::Confines;
 use self::scope::Purpose;
 pub use self::scope::{Allowed, indexes_beside};
+pub use self::window::Windows;
 use crate::{Error, Properties, Result};
 
 const PARALLEL_PARTS: usize = 8;
@@ -77,6 +79,7 @@ pub struct Storage {
     /// A table's is replaced when its catalog shows other settings, for all clones at once.
     access: Arc<RwLock<StoreAccess>>,
     prefers_own_credentials: bool,
+    windows: Option<Windows>,
 }
 
 impl Storage {
@@ -115,7 +118,7 @@ impl Storage {
     }
 
     fn with_access(&self, access: StoreAccess) -> Self {
-        Self { access: Arc::new(RwLock::new(access)), ..*self }
+        Self { access: Arc::new(RwLock::new(access)), ..self.clone() }
     }
 
     /// Gives up vended credentials that are not expressly for a location, if there are others.
@@ -175,7 +178,12 @@ impl Storage {
     fn store(&self, located: &Location, location: &str) -> Result<Arc<dyn ObjectStore>> {
         let Some(bucket) = &located.bucket else { return Ok(Arc::new(LocalFileSystem::new())) };
         let stem = located.stem.as_deref();
-        self.access.read().client(bucket, stem, location, self.prefers_own_credentials)
+        let client =
+            self.access.read().client(bucket, stem, location, self.prefers_own_credentials)?;
+        Ok(match &self.windows {
+            Some(windows) => windows.around(bucket, client),
+            None => client,
+        })
     }
 
     /// A Parquet file of `size` bytes, ready to scan or fetch from.
@@ -192,7 +200,7 @@ impl Storage {
             storage.store(&located, &file)
         };
         let store: FindStore = Arc::new(move || find().map_err(|error| error.to_string()));
-        Ok(FileSource { store, path, location: location.clone(), size, window: None })
+        Ok(FileSource { store, path, location: location.clone(), size })
     }
 
     /// A whole file.

@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
-use lakepin_pages::Timeouts;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{
@@ -26,6 +25,7 @@ use tokio::time::timeout;
 pub(super) use self::connections::Connections;
 pub(super) use self::signer::Signer;
 use super::http::{READ_SILENCE, ReplyPace};
+use super::window::Timeouts;
 
 /// A range has its memory set aside before the reply comes. A longer one gains nothing here.
 const MAX_BYTES: u64 = 16 << 20;

@@ -12,7 +12,6 @@ use async_trait::async_trait;
 use futures::TryStreamExt;
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
-use lakepin_pages::Timeouts;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -24,6 +23,7 @@ use tokio_rustls::rustls::ClientConfig;
 pub(super) use self::pace::ReplyPace;
 use super::direct::{Connections, PacedConnections};
 use super::location::Bucket;
+use super::window::Timeouts;
 use crate::retry_after::retry_after;
 
 pub(super) const USER_AGENT: &str = concat!("lakepin/", env!("CARGO_PKG_VERSION"));
