@@ -54,7 +54,10 @@ These figures are from a shared machine, with a debug build and all processes on
 | 16 | 40 | 10,011 | 1.32 | 0 | 1 |
 
 So sixteen reached 84% of the best, and **missed** the target of 90%. The bytes that they read and wrote need 31 s of the store. Where the rest goes has not been traced.
-With 0.5.0, the new test of sixteen indexers had not ended after 110 s, and had had 49 planners.
+With 0.5.0, the new test of sixteen indexers had not ended after 110 s, and had had 49 planners. A build shared its cores.
+
+On a store of 2,000 MB/s, one indexer took 100,000 rows at 18,400 to 19,900 a second with 0.5.0, and at 21,600 afterwards. Those are three runs each, not alternated, and the two builds differ in more than the window.
+Sixty indexers and a distant store ran only in the simulation.
 
 ## Limits
 
