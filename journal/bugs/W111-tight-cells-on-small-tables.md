@@ -12,3 +12,5 @@ Remoteness alone left the first at 0.930: such a query is far from all rows, but
 **Test.** `the_same_where_segments_rank_their_own_cells`.
 
 **What it costs.** The mean of 20 rows on that table fell from 0.995 to 0.978, in 60 queries. It used to scan all cells with the wide margin, and now loses a few rows to the narrow one of its first scan.
+
+**Since then,** [W226](W226-tight-cells-behind-a-segments-ranking.md) has given both rankers one guard for tight cells, so this look only saves work.

@@ -11,3 +11,5 @@ Here it expected far too much of the wide cells.
 That one goes by the known hits. The kind has 1.000, for 7% more cells.
 
 **Test.** `tight_cells_beyond_a_wrong_guess`.
+
+**Since then,** [W226](W226-tight-cells-behind-a-segments-ranking.md) has given both rankers one guard for tight cells, which replaces the one described here.

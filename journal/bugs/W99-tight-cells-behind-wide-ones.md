@@ -12,3 +12,5 @@ One guard existed: no listed cell may remain whose plain key beats the last hit.
 The three kinds have 1.000, 1.000 and 0.990. On the reference table at 40M rows, the mix scans 801 cells in place of 799.
 
 **Test.** `tight_cells_behind_wide_ones`.
+
+**Since then,** [W226](W226-tight-cells-behind-a-segments-ranking.md) has given both rankers one guard for tight cells, which replaces the one described here.
