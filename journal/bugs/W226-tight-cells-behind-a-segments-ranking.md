@@ -17,7 +17,7 @@ The hits lay in tight cells behind the ranking's end. [W99](W99-tight-cells-behi
 | Names tight cells wherever they rank | Within a guess | No | Both. Segments add the 256 least plain keys to 1,024 keys |
 | Scans a named cell whose floor beats the last hit | The floor had only the codes' error | Only if its plain key did | One `floor_margin`, which also grants a tight cell its whole hope |
 | Notices such cells behind the list | By its last quarter, and only with marks | By its last quarter's plain keys | Each gives a bound for all unnamed cells, and one test uses it |
-| Allows for the error of a centroid's first bits | Some doubt, and more for a remote query | 1.5 deviations, and 3.3 under dot or in a look | Segments always allow 3.3. **This one is still not shared:** see [the lead on long vectors](../prompts-on-long-vectors.md) |
+| Allows for the error of a centroid's first bits | Some doubt, and more for a remote query | 1.5 deviations, and 3.3 under dot or in a look | Segments always allow 3.3. This one is not shared. Giving the directory 3.3 changed no recall in [three trials](../prompts-on-long-vectors.md) |
 | Gives way where rounding blurs the order | Hands over to the segments | Scans those cells | The same |
 | Samples cells behind the scan, tests a spread, probes marks, is stricter with remote queries | In the search | In the search | The same |
 | Scans wide and outlying entries of unopened groups | Yes | They have no groups | The same |
@@ -53,7 +53,20 @@ It now runs each case through the directory, the segments with marks, the segmen
 It has this shape as `arms` and `no-left-arms`, on which the old search had 0.92 to 0.94. The old search had 0.86 on `rare-rests` and 0.97 on `padded-arms`, and passed `noisy-rests` and `restless`.
 Three more were made against the fixed search: `shaky-rests`, `blocks` and `gaits`. With 600,000 rows and 30 queries, the hard kinds of all three had 1.000 under every ranker.
 
-SWEEP
+All 116 cases then ran with 500,000 rows, a fresh seed each (6301 to 6416), all four rankers and only 10 queries a kind. The mean recall was 0.999. Of 14,456 pairs of a kind and a ranker, 11 had under 0.97, and were repeated with 100 or 200 queries.
+
+| Case and kind | Ranker | 10 queries | Repeated |
+|---|---|---|---|
+| `arms:512`, left arm | Directory | 0.90 | 0.964, and 0.997 with the fix of [W247](W247-the-error-of-codes-beyond-the-head.md) |
+| `homes-100`, mean of 20 rows | Segments | 0.96 | **0.964, as at bb048b95.** It was not traced |
+| `homes-3`, 2% of the rows | Directory, mixed | 0.94, 0.96 | 0.973, 0.983 |
+| `reference`, rare prompt | Mixed | 0.94 | 0.975 |
+| `glimpses`, other stations | Cheapest | 0.94 | 0.982 |
+| `scenes:768`, row across a gap | Directory, mixed | 0.90 | 0.985, 0.990 |
+| `reference:768`, two differences | Mixed | 0.95 | 0.992 |
+| `rare-drifts`, four models | Directory, cheapest | 0.91 | 0.995 |
+
+Ten queries can hide a kind that has 0.95, so this is a weaker check than earlier ones with 30.
 
 ## `verify`
 

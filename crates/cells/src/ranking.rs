@@ -24,6 +24,8 @@ pub struct EntryRanking {
     pub lean: f32,
     /// See [`crate::space::Space::doubt`].
     pub doubt: f32,
+    /// See [`crate::space::Space::error_along`].
+    pub error: f32,
     /// The score and the hope of each group. The hopes fill their last lanes with NaN.
     pub scores: Vec<f32>,
     hopes: Vec<f32>,
@@ -39,6 +41,7 @@ impl EntryRanking {
     pub fn new(tree: &Tree, stripe: u32, rotated: Vec<f32>) -> Self {
         let (point, origin) = tree.space.query(rotated);
         let ((probe, regions), doubt) = (tree.probe(&point), tree.space.doubt(&point));
+        let error = tree.space.error_along(&point);
         let (lean, terms) = (lean(tree, point, &regions), probe.terms);
         let room = tree.groups.of_stripe(stripe).len() + LANES;
         let [mut scores, mut hopes] = [(); 2].map(|()| Vec::with_capacity(room));
@@ -69,7 +72,19 @@ impl EntryRanking {
         let sample = sample.sorted_unstable_by(|a, b| a.0.total_cmp(&b.0)).collect();
         hopes.resize(hopes.len().next_multiple_of(LANES), f32::NAN);
         let (least_score, reached) = (least(&scores), f32::NEG_INFINITY);
-        Self { probe, regions, origin, lean, doubt, scores, hopes, least_score, sample, reached }
+        Self {
+            probe,
+            regions,
+            origin,
+            lean,
+            doubt,
+            error,
+            scores,
+            hopes,
+            least_score,
+            sample,
+            reached,
+        }
     }
 
     /// Whether the query lies further from every group than from the table's centre, or than rows do from that.

@@ -58,8 +58,7 @@ impl<'a> ShardScan<'a> {
         };
         let goal = Goal::new(&search.inquiry, &outlook);
         let doubt = ranking.doubt + if outlook.is_remote { REMOTE_DOUBT } else { 0.0 };
-        let sieve =
-            Sieve::new(hoped_cosine(tree.dimensions) as f32, doubt, tree.space.error_of_codes(1.0));
+        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32, doubt, ranking.error);
         Self { stripe, search, matches, meter, ranking, sieve, goal }
     }
 

@@ -14,6 +14,8 @@ const FARTHEST: f32 = 1e12;
 const DOUBT: f32 = 1.25;
 /// The error of a product with a code of two bits a value, beside that product's deviation by chance.
 const TWO_BIT_ERROR: f32 = 0.36;
+/// The same for one bit, which is all that a value beyond the head has.
+const ONE_BIT_ERROR: f32 = 0.76;
 
 /// Points are rotated as segments are, and measured from the table's centre, in a unit of about the rows'
 /// distance from it.
@@ -48,9 +50,17 @@ impl Space {
         FRAC_2_PI * self.head() as f32 * factor.powi(2)
     }
 
-    /// The deviation of what both layers of such a point say of its product with a direction.
+    /// The deviation of what both layers of such a point say of its product with a direction in the head.
     pub fn error_of_codes(&self, factor: f32) -> f32 {
         TWO_BIT_ERROR * (self.squared_offset(factor) / self.head() as f32).sqrt()
+    }
+
+    /// The same for the direction of any `point`, and a factor of 1.
+    pub fn error_along(&self, point: &[f32]) -> f32 {
+        let tail = &point[self.head()..];
+        let in_tail = (dot(tail, tail) / dot(point, point).max(f64::MIN_POSITIVE)) as f32;
+        let times = 1.0 - in_tail + in_tail * (ONE_BIT_ERROR / TWO_BIT_ERROR).powi(2);
+        self.error_of_codes(1.0) * times.sqrt()
     }
 
     /// How much nearer to `point` an entry may be than its first layer says, for not seeing beyond the head.

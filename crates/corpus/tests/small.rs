@@ -184,6 +184,13 @@ fn tight_cells_behind_wide_ones_that_do_not_vary_along_the_query() {
     }
 }
 
+/// W247.
+#[test]
+fn a_query_along_the_axes_that_the_directory_codes_in_one_bit() {
+    let flags = "--rows=500000 --seed=6406 --queries=10";
+    hold_with(flags, "arms:512", "^left arm$", (475_000, 9800, 7.4));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();
