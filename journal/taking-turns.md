@@ -27,7 +27,7 @@ A query should call few nodes, and a lost zone's work should fall evenly on the 
 | Two groups of whole nodes | Three nodes would be one and two, and the one would need a disk for all |
 | Two *sides*, each with half of every zone. A zone's odd node is on both | Chosen. It is one more condition on a part's owners, a lost zone gives each survivor 1.5 times its load, and a query calls 17 of 32 nodes |
 
-A node that leaves now moves 1.55 to 2.0 of its shares, where it moved 1.1 to 1.6, since another node changes half of its side. The test of that was eased to match.
+A node that leaves now moves 1.55 to 2.0 of its shares, where it moved 1.1 to 1.6, since another node changes half of its side.
 
 A query draws its side at random. Its own node's side would spare it half of a remote call on four nodes, but would leave the other side cold where clients use one node. That was not measured.
 
@@ -75,6 +75,8 @@ The host took 3 to 5% of the cores in the first run with turns.
 
 ## Tests that changed
 
+A model that wrote none of this [has checked them](checking-the-changed-tests.md).
+
 | Test | Change and reason |
 |---|---|
 | The overload of `events.rs` | Its load is 0.9 of the nominal peak, where it was 0.7. With turns, one of its clusters bore the old one |
@@ -82,6 +84,8 @@ The host took 3 to 5% of the cores in the first run with turns.
 | The planted bug `NeverForgets` | It meets two deaths, since one no longer harms it |
 | The planted bug `OverlooksOwnQueue` | No schedule is harmed by it any more, so a unit test has that rule |
 | The planted bug `IgnoresDetours` | It is `IgnoresSpareCalls` for a lost owner, and `NeverHandsOver` for a rollout |
+| A node that leaves | It may move 1.6 and 2.1 shares, where it was 1.1 and 1.6. That is the price of the sides |
+| The p99 on small disks (H74) | Fifty streams must now pass, and the expected failure begins at a stream that still misses |
 | The nodes of schedules without zones | They tell their disks' size, so that they take turns |
 
 ## What is left

@@ -83,6 +83,7 @@ def test_nothing_is_copied_again_when_only_some_second_copies_fit(lake):
         assert all(
             metrics(service, node)["lakepin_lacking_disk_bytes"] > 0 for node in service.nodes
         )
+        assert service.status(table)["lacking_disk_bytes"] > 0
         assert bytes_read_during_queries() < SIGNS_BYTES / 20, "\n".join(
             str(metrics(service, node)) for node in service.nodes
         )

@@ -42,6 +42,9 @@ pub struct TableStatus {
     pub uncovered_segments: usize,
     /// The size of all of the served version's index files.
     pub index_bytes: u64,
+    /// How much more `--cache-disk` this node needs for all that it owns of the table.
+    #[serde(default)]
+    pub lacking_disk_bytes: u64,
     /// The query nodes that this node knows.
     pub nodes: usize,
     /// Why the table is not being indexed or served, if so.

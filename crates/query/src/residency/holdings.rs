@@ -1,11 +1,12 @@
 //! What the reconciler holds of one table, and who waits for the rest.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashSet;
 use lakepin_cluster::NodeId;
-use lakepin_serving::residency::{Role, Urgency, Want};
+use lakepin_serving::residency::{Role, Urgency, Want, room_lacking};
 use tokio::time::Instant;
 
 use super::chore::{Chore, ChoreKey, Missing};
@@ -20,6 +21,9 @@ pub struct Holdings {
     files: HeldFiles,
     /// That of the newest version in the plan.
     generation: u64,
+    /// Where its wants lie among those of all tables.
+    wants: Range<usize>,
+    lacking_bytes: u64,
     /// The jobs that this version waits for.
     awaited: HashSet<ChoreKey>,
     /// The jobs that the node's readiness waits for.
@@ -35,6 +39,8 @@ impl Holdings {
             files: HeldFiles::default(),
             share,
             generation: 0,
+            wants: 0..0,
+            lacking_bytes: 0,
             awaited: HashSet::default(),
             first_jobs: HashSet::default(),
             first_copies: HashSet::default(),
@@ -50,9 +56,17 @@ impl Holdings {
         served.inspect(|version| version.remember_owners());
         let leaving = served.filter(|_| next.is_some());
         let replicates = self.share.replica.lock().is_needed(Instant::now().into_std());
+        let first = wants.len();
         wants.extend(self.parts.wants(newest, leaving, &self.share.recent_calls(), replicates));
         wants.extend(self.files.wants(newest, leaving, self.parts.segments()));
+        self.wants = first..wants.len();
         true
+    }
+
+    /// Notes and returns how much more disk its own of all `wants` would need, beside their `grants`.
+    pub fn note_lack(&mut self, wants: &[Want], grants: &[u64]) -> u64 {
+        self.lacking_bytes = room_lacking(&wants[self.wants.clone()], &grants[self.wants.clone()]);
+        self.lacking_bytes
     }
 
     /// Takes a grant for each of those wants, and some of the rooms in memory. The disk has so much room
@@ -80,8 +94,13 @@ impl Holdings {
             Chore::Copy(_, wanted, _) => Some(wanted.object.id),
             _ => None,
         });
-        *self.share.planned.lock() =
-            Some(Planned { coming: coming.collect(), columns, fits_disk, disk_room });
+        *self.share.planned.lock() = Some(Planned {
+            coming: coming.collect(),
+            columns,
+            fits_disk,
+            lacking_bytes: self.lacking_bytes,
+            disk_room,
+        });
         self.share.lacks_memory.store(!fits_memory, Relaxed);
         // A node that has yet to mount older page maps would hold back every version for them.
         let is_behind = missing.iter().any(|missing| {

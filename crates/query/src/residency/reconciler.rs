@@ -8,8 +8,7 @@ use itertools::Itertools;
 use lakepin_cluster::{Cluster, LifeStage, NodeCache};
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::{
-    Backlog, Budgets, Holding, Lane, PLAN_EVERY, Role, Settling, Urgency, plan, room_lacking,
-    room_left,
+    Backlog, Budgets, Holding, Lane, PLAN_EVERY, Role, Settling, Urgency, plan, room_left,
 };
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
@@ -126,7 +125,8 @@ impl Reconciler {
         let page_maps = self.cache.memory_capacity().max(LEAST_PAGE_MAP_BYTES);
         let budgets = Budgets { disk: self.cache.disk_capacity(), page_maps };
         let grants = plan(&wants, budgets);
-        let lacking = if budgets.disk > 0 { room_lacking(&wants, &grants) } else { 0 };
+        let with_disk = self.tables.iter_mut().filter(|_| budgets.disk > 0);
+        let lacking: u64 = with_disk.map(|table| table.note_lack(&wants, &grants)).sum();
         metrics::gauge!("lakepin_lacking_disk_bytes").set(lacking as f64);
         let (disk_room, mut grants) =
             (room_left(&wants, &grants, budgets.disk), grants.into_iter());

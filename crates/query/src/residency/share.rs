@@ -71,6 +71,8 @@ pub(super) struct Planned {
     pub columns: HashMap<ObjectId, Stock>,
     /// Whether it has room for all parts that the node is to answer for.
     pub fits_disk: bool,
+    /// How many more bytes it would need for all that the node owns of the table.
+    pub lacking_bytes: u64,
     /// How many more bytes it could take, if queries came to need them.
     pub disk_room: u64,
 }
@@ -124,6 +126,11 @@ impl NodeShare {
     /// Whether the node has a disk cache, and that is too small for the parts that it is to answer for.
     pub fn lacks_disk(&self) -> bool {
         self.lacks_room() && self.objects.ranges.cache.disk_capacity() > 0
+    }
+
+    /// How much larger its disk cache would have to be for all that it owns.
+    pub fn lacking_disk_bytes(&self) -> u64 {
+        self.planned.lock().as_ref().map_or(0, |planned| planned.lacking_bytes)
     }
 
     pub(super) fn lacks_room(&self) -> bool {

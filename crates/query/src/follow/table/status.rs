@@ -117,6 +117,7 @@ impl FollowedTable {
             segments: root.map_or(0, |root| root.segments.len()),
             uncovered_segments: version.map_or(0, |it| it.uncovered_segments() as usize),
             index_bytes: root.map_or(0, |root| root.index_bytes),
+            lacking_disk_bytes: self.share.lacking_disk_bytes(),
             nodes: self.objects().peers.cluster.members().nodes().len(),
             error: trouble
                 .map(ToString::to_string)
