@@ -94,7 +94,11 @@ def test_by_default_a_table_that_trino_434_writes_gets_no_commit(tmp_path):
         assert table.refresh().metadata_location == created
         Trino(lake).sql(f"INSERT INTO {NAME} (frame_id) VALUES (1)")
         service.catch_up(table)
-        assert [it.metadata_file for it in table.metadata.metadata_log] == [created]
+        # Trino commits the rows, and then their statistics.
+        log, metadata = table.metadata.metadata_log, table.metadata
+        assert (len(log), log[0].metadata_file) == (2, created)
+        assert (len(metadata.snapshots), len(metadata.statistics), *metadata.refs) == (1, 1, "main")
+        assert not any(key.startswith("lakepin") for key in metadata.properties)
 
 
 @pytest.mark.parametrize("guard", ["ageing", "endless"])

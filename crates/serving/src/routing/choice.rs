@@ -241,8 +241,10 @@ impl<'a> Chooser<'a> {
         // An owner that is only swamped falls silent too, and cold calls would swamp the next node.
         let will_answer = |owner| {
             let has_failed = limits.to_beat.is_none() && limits.tried.contains(&owner);
+            let queue = view.router.delay(owner, view.now).max(view.router.usual_delay(view.now));
+            let may_be_swamped = queue > CROWDED && !view.is_lost(owner);
             !has_failed
-                && !view.is_lost(owner)
+                && (may_be_swamped || !view.is_away(owner))
                 && view.router.lack(owner, routes.id(item), view.now).is_none()
         };
         let is_stranger = rank >= OWNERS || !routes.is_likely_warm(item, node);

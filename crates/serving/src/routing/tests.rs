@@ -126,12 +126,15 @@ fn an_owner_leaves_its_own_queue_before_any_reply_has_shown_it() {
 
 /// H120.
 #[test]
-fn nobody_reads_the_store_in_place_of_warm_owners_that_have_only_just_fallen_silent() {
+fn nobody_reads_the_store_in_place_of_busy_owners_that_have_only_just_fallen_silent() {
     let only_owners_are_warm =
         |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
     for (silent_ms, expected) in [(300, 1), (1100, 3)] {
         let silent_for = Duration::from_millis(silent_ms);
         let mut rig = Rig { silent: vec![1, 2], silent_for, ..Rig::new() };
+        for port in (0..60).flat_map(|_| 1..=2) {
+            rig.router.note_delay(node(port), Duration::from_millis(60), rig.now);
+        }
         assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [expected]);
     }
 }
