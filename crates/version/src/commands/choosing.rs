@@ -6,6 +6,7 @@ use crate::commands::rights::require_right;
 use crate::commands::stamping::{
     Parting, attach, has_traces, ordered, prepare, reloaded, remove_last_guard, strip,
 };
+use crate::commands::withdrawing::withdraw_from_dropped;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, load_as_listed};
@@ -48,9 +49,12 @@ pub async fn choose_commits(
     choice: CommitChoice,
 ) -> Result<Chosen> {
     let table = load_as_listed(catalog, name).await?;
+    let has_dropped = !choice.commits && withdraw_from_dropped(catalog, &table).await?;
+    let is_traceless = !has_traces(&table) && last_guard(&table).is_none();
     let (chosen, is_own) = match Index::find(catalog, table.clone()).await? {
         Standing::Owns(index) => (choose_for(catalog, &index, choice).await?, true),
-        _ if choice.commits || !(has_traces(&table) || last_guard(&table).is_some()) => {
+        _ if is_traceless && has_dropped => return Ok(Chosen::Now),
+        _ if choice.commits || is_traceless => {
             return Err(Error::NotIndexed(table.name.into()));
         }
         _ => {

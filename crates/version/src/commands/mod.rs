@@ -12,3 +12,4 @@ pub(crate) mod orphans;
 pub(crate) mod purging;
 mod rights;
 pub(crate) mod stamping;
+mod withdrawing;
