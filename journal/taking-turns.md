@@ -39,7 +39,7 @@ A query draws its side at random. Its own node's side would spare it half of a r
 | A call lists the items that a better owner has too. Such calls displace nothing | Without it, every second copy would outrank the short columns | Three kinds of detour, with their records |
 | Lost nodes keep their places, also for parts that come later | Nothing moves among the survivors, during the loss or at its end | Keeping only the owners of known parts |
 | A copy's rate falls as its process gets busier. One that replaces a lost owner's all but stops at 60% | The simulated loss of a zone misses its bounds without it | Three fixed rates |
-| No stranger reads the store while a warm owner has been silent for under a second | A simulated overload copied 0.25 of the index without it, and nothing with it | |
+| While nodes have queues, no stranger reads the store for a warm owner that has been silent for under a second | A simulated overload copied 0.25 of the index without it, and nothing with it | |
 | A line that has stood serves its newest query and refuses its oldest | See the overload below | |
 | A light query's pages are decoded in the node's turns, and their wait is charged to it | Not measured | A semaphore as wide as the machine |
 
@@ -64,6 +64,18 @@ The first runs used 480 queries a second, which turned out to be about four fift
 
 The host took 3 to 5% of the cores in the first run with turns.
 
+At the user's rates, on four nodes and 20M rows, turns changed little. These are three alternate runs of the reference benchmark with `--cache-scale 2`, at bb048b95 and 814a5d10, without checked answers.
+
+| | bb048b95 | With turns |
+|---|---|---|
+| Failed queries | None | None |
+| p99, ms | 620, 582 and 1,201 | 495, 344 and 996 |
+| Median, ms | 130, 124 and 132 | 143, 123 and 163 |
+| CPU ms a query | 16.2, 15.6 and 16.4 | 17.3, 15.3 and 16.3 |
+| The indexers' CPU seconds | 382, 390 and 369 | 416, 396 and 421 |
+
+A query calls half as many nodes, so its cost should have fallen by about 0.9 ms, and it did not. The second owners now load signs too, and the newer commit also has the fix of W226. Neither was measured apart, and nor was the indexers' rise.
+
 ## What failed
 
 - **Serving the newest first, and refusing only newcomers.** The oldest queries then waited for half of their deadline. The line now refuses those.
@@ -71,6 +83,7 @@ The host took 3 to 5% of the cores in the first run with turns.
 - **No third copy at all.** Where the hosts of both owners keep stopping them, the simulated p99 rose from 198 to 241 ms. One deputy is still asked then.
 - **Asking that deputy too readily.** An overload copied 0.58 of the index. Counting only two unsteady owners gave 0.36, one deputy for each part 0.27, and counting a swamped or a hedged owner as present 0.05.
 - **Making every second copy in idle time.** A node that had been paused then lacked its second copies for minutes, and could not relieve a slow one. Only a replacement waits now.
+- **Waiting a second for every silent owner.** With an eighth of 401 nodes cut off or paused, 54% of the queries failed in the worst 3 s. Waiting only for an owner that had shown a queue brought the overload's copies back. It now waits if that owner or the usual peer has shown one.
 - **A wrong guess:** the slow seconds after a zone was dropped seemed to come from new parts that changed owners. They came from strangers that read the store for a swamped owner.
 
 ## Tests that changed
@@ -94,4 +107,5 @@ A model that wrote none of this [has checked them](checking-the-changed-tests.md
 - A full node does not hand a query to a peer, and heavy queries and chores still have their own threads.
 - The groups of a large cluster are as they were, and a thousand processes have not been run again.
 - The simulation has the cost of taking in a copy, but not yet that of decoding pages.
+- At 80% of the peak, bursts of costly queries still lift the simulated p99 over 400 ms with some seeds. Seed 9845 did so between two of these changes. Sides may make that likelier, since a costly query falls on half of the nodes, but the rate was not measured.
 - `serving` is no smaller yet.

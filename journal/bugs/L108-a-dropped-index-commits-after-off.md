@@ -11,4 +11,4 @@
 **Twins.** A restore of `_lakepin` from before `off` brings the consent back, as it does any earlier decision. The registry is the only record of either, so the docs say to repeat the choice before an indexer starts.
 An indexer of 0.5.0 that runs on after `off` puts its guard back, so the first new indexer makes the last commit again. The changelog now says so.
 
-**Test.** `tests/catalogs/test_consent_of_dropped.py`.
+**Test.** `tests/catalogs/test_consent_of_dropped.py`, both of whose cases fail without the fix.
