@@ -46,4 +46,4 @@ Seed 8169 has no such test. It now keeps its bounds, also with 21 other streams,
 
 A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries.
 
-**Since the owners [take turns](../taking-turns.md),** the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, so its test now has to pass on 50 of them. The other two tests are still expected to fail. The 10,000 schedules were not run again.
+**Since the owners [take turns](../taking-turns.md),** the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, so its test now has to pass on 50 of them. `the_same_holds_with_every_stream` begins with the one that misses. It is expected to fail, as the other two tests still are. The 10,000 schedules were not run again.

@@ -227,6 +227,13 @@ fn the_p99_after_recovery_is_within_its_bound_on_small_disks() {
     check_streams_of(9331, 137..187);
 }
 
+/// Known bug H74. About one stream in a thousand misses, so this begins with one of them.
+#[test]
+#[should_panic(expected = "p99 after recovery")]
+fn the_same_holds_with_every_stream() {
+    check_streams_of(9331, 1260..3000);
+}
+
 /// Shows a limit. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.
 #[test]
 #[should_panic(expected = "over its bound")]
