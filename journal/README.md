@@ -89,6 +89,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [row-map](row-map.md) | How row maps are stored | Current |
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [many-indexers](many-indexers.md) | Stragglers, the training and the first level among hundreds of indexers | Current |
+| [one-window-a-store](one-window-a-store.md) | A window on each store, steered by its delay | Current |
 | [ten-billion](ten-billion.md) | The plan and the predictions for ten billion rows on 250 machines | Current |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
 | [supplements](supplements.md) | Adding a column without building the others again | Current |
