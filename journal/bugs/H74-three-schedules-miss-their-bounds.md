@@ -46,4 +46,6 @@ Seed 8169 has no such test. It now keeps its bounds, also with 21 other streams,
 
 A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries.
 
-**Since the owners [take turns](../taking-turns.md),** the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, so its test now has to pass on 50 of them. `the_same_holds_with_every_stream` begins with the one that misses. It is expected to fail, as the other two tests still are. The 10,000 schedules were not run again.
+**Since the owners [take turns](../taking-turns.md),** the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, so its test now has to pass on 50 of them. `the_same_holds_with_every_stream` begins with the one that misses. It is expected to fail, as the other two tests still are. 
+Of the first 1,000 schedules, three now miss, which is a higher share than the nine of 10,000 before. In seeds 442, 448 and 714, two or three nodes are ten times slower, and 54 to 63% of the queries fail in the worst 3 s, where half may.
+The likely cause is that no third node takes over from two owners that are slow but alive. That was not traced, and the other 9,000 schedules were not run.
