@@ -17,6 +17,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [cost-of-the-vector-stages](cost-of-the-vector-stages.md) | Rounds, bars and blocks at 40M and 100M rows, and the corpus on fresh seeds | Current |
 | [growth-of-a-search](growth-of-a-search.md) | The exponent of each kind of work from 10M to 100M rows, and recall with many shards | Current |
 | [marks-at-scale](marks-at-scale.md) | Who paid for the marks at a billion rows, batched probes, and the copies of a stripe | Current |
+| [prompts-on-long-vectors](prompts-on-long-vectors.md) | The recall of prompts at 768 dimensions, by the table's size | Current |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
 | [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |
 | [second-layer](second-layer.md) | Which rows are worth their second layer on a large table | Current |

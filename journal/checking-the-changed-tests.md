@@ -3,6 +3,8 @@
 A model that wrote none of the changes compared the tests of ea7cf4a9 with those of bb048b95, and read the proofs of ten bugs' fixes and limits.
 It only read, so **no find below was run**, and each scenario follows from the code alone. Lines are those of ea7cf4a9.
 
+The first find became [W237](bugs/W237-a-clone-keeps-the-originals-name.md). The docs, the histories and the other tests were then changed as it advises, but for the audit, which still queries no tag.
+
 ## Losses and wrong answers
 
 **1. A clone that can be told from its original still writes the original's kept names.** `keep` asks only for a bound address (`crates/version/src/commands/keep.rs`, lines 76 to 113), and never compares catalogs as `alter` and a release do.

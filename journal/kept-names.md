@@ -27,7 +27,7 @@ A tag whose mark names one of the index's definitions has that one. Any other ha
 - A release clears a flag and leaves the note, because copies of the registry are merged, and would bring back one that was deleted.
 - A note changes without a commit, so a node reads the registry for each query on a tag without a mark. That costs one more wave.
 - A note holds at every address, so only a bound one may write it. That replaced the lists of names that were kept or released elsewhere, and the rules for which catalogs they held.
-- A clone at the same address could release a name and keep it with other words, so the release of a tag without a mark asks for the same catalog, as an alter does.
+- A clone at the same address could release a name and keep it with other words, so `keep` and its release ask for the same catalog, as an alter does. At first only the release of a tag without a mark did, which was [W237](bugs/W237-a-clone-keeps-the-originals-name.md).
 - Where lakepin may commit, `keep` still marks an engine's tag. Otherwise a kept name could age out, which 0.5.0 had ruled out.
 
 Nodes serve an index that has not been upgraded by 0.5.0's inference, and the upgrade writes down what that serves. So its core could not be deleted. It lies in `index/upgrading/tags.rs`, and nothing else infers.

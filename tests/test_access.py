@@ -460,6 +460,8 @@ def test_a_running_batch_loses_a_right_that_the_policy_withdraws(tmp_path, setti
             headers={"Authorization": f"Bearer {bob}", "Accept-Encoding": "identity"},
             stream=True,
         )
+        lines = batch.iter_lines()
+        assert any(b'"hits"' in line for line in lines)
         policy.write_text(POLICY.replace('"bob"', '"cy"'))
         eventually(lambda: search(service, bob, **query).status_code == 403)
-        assert b'"hits"' in batch.content and batch.content.count(b'"forbidden"')
+        assert sum(b'"forbidden"' in line for line in lines)

@@ -11,6 +11,9 @@ A mark that matches a note of the same name on another snapshot shows that an en
 
 **Cost.** The note of a moved name stays for as long as the tag bears its mark. After a restore, a tag that was set anew is still refused until it is kept.
 
-**Tests.** `test_a_tag_that_was_set_anew_is_served_until_a_restore` in `tests/formats/test_earlier_tags.py`, and `a_kept_name_that_an_engine_moves_with_its_age_is_an_engines_tag`.
+**Tests.** `test_a_tag_that_was_set_anew_has_the_words_that_the_upgrade_found` in `tests/formats/test_earlier_tags.py`, and `a_kept_name_that_an_engine_moves_with_its_age_is_an_engines_tag`.
 
 **Since then,** [a tag is searched only once it is kept](../kept-names.md), and only at a bound address can it be kept. That replaced this fix.
+
+It also changed one outcome. Suppose that an engine removed a tag and set it again after an alter, before the upgrade, and the table is later restored to the tag's first life. The tag was refused then, and now keeps the words that the upgrade found.
+Those differ from the words of its first life, but the change came when the tag was set anew. The restore changes no answer, as for any name that was released and kept again on one snapshot. To refuse would take the inference that was deleted.

@@ -9,4 +9,6 @@
 **Fix.** A table that has had an index under its name and address inherits only from those, and from any that outlived them, unless its name leads to a copy. That one may have been its own under another name. The first fix passed over every live one, which a model tester showed to lose the note after a rename.
 A table without such an index still inherits from all, since losing the note could cost rows.
 
-**Tests.** The last two in `tests/catalogs/test_fragile_writers.py`. The first fails without the fix, and the second shows that the note outlasts a rename. Its case without a drop failed on the first fix, but the index now follows that rename.
+**Since then,** [commits need a consent](../commits-by-consent.md), which belongs to one index, so no note is inherited. That replaced this fix, and the test that the note outlasts a rename.
+
+**Test.** `test_an_old_trino_in_a_copy_with_its_own_index_suspends_only_that_consent` in `tests/catalogs/test_consent.py`.

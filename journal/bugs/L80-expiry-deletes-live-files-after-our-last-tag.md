@@ -16,7 +16,7 @@ The first two steps were checked against Iceberg's source. The last rests on the
   Once no earlier indexer renews the guard, nodes refuse the table, and `doctor` fails on it.
 
 **What is left** is a limit. The tag's age is in the table's metadata, and an expiry reads nothing else, so only a commit changes the outcome. If the operator never chooses, lakepin can only refuse.
-A table whose tags an engine has removed may have a gap already.
+A table whose tags an engine has removed may have a gap already. So each message that advises to remove a tag with an engine, such as that of a release without commits, first asks for two tags on the head.
 
 **Tests.** `tests/formats/test_choosing_commits.py` upgrades indexes of three releases. `test_after_off_no_expiry_of_trino_434_deletes_a_live_file` runs the real Trino, and `tests/catalogs/test_last_tag.py` has the gaps.
 

@@ -11,7 +11,7 @@
 - The registry notes the database at each bound address: SQLite's inode, the ids of PostgreSQL's database and table, or Glue's account. A restart changes none of those. `create`, `bind` and the planner write the note.
 - The table must have had the metadata file for which the state was last written, and not just its snapshot.
 
-**Twins.** `index commits` is checked in the same way. On REST and Hive without commits, a running planner could confirm nothing, so every alter needed `--unwitnessed`, which also let every clone through.
+**Twins.** `index commits` is checked in the same way, and [`keep` was missed](W237-a-clone-keeps-the-originals-name.md). On REST and Hive without commits, a running planner could confirm nothing, so every alter needed `--unwitnessed`, which also let every clone through.
 The planner now answers with the table that it sees, and that must lie between the command's reads before and after.
 
 **What is left** is a limit. Take a clone that has all the commits which the index has seen, on a catalog that shows no database, or from a copy of the whole disk while no indexer runs.

@@ -275,6 +275,27 @@ def test_the_consent_does_not_hold_in_a_clone_whose_old_trino_does_not_end_it(la
     assert index_status(lake, table)["commits"]
 
 
+def test_an_old_trino_in_a_copy_with_its_own_index_suspends_only_that_consent(lake):
+    """B184. The two indexes share a registry."""
+    table = lake.create_table(NAME, frames(0, 10))
+    lake.lakepin("index", "create", NAME, "--filter=frame_id", "--commits")
+    copy = lake.catalog.register_table("robots.copy", table.refresh().metadata_location)
+    with Service(lake, nodes=1) as service:
+        service.index(copy, "--filter=frame_id", "--commits")
+        assert index_status(lake, copy)["commits"]
+        copy.refresh().append(frames(10, 10), snapshot_properties=TRINO)
+        service.catch_up(copy)
+        head = writer.append(table.refresh(), frames(10, 10))
+        service.catch_up(table)
+        assert head in pins(table)
+    assert not index_status(lake, copy)["commits"] and index_status(lake, table)["commits"]
+    lake.lakepin("index", "bind", NAME)
+    assert index_status(lake, table)["commits"]
+    lake.lakepin("index", "drop", NAME)
+    lake.lakepin("index", "create", NAME, "--text=notes", "--commits")
+    assert index_status(lake, table)["commits"] and not index_status(lake, copy)["commits"]
+
+
 def test_it_holds_at_a_second_address_once_that_is_bound(lake):
     lake.create_table(NAME, frames(0, 10))
     lake.lakepin("index", "create", NAME, "--filter=frame_id", "--commits")

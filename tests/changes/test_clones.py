@@ -145,11 +145,11 @@ def test_its_orphans_spare_the_index_of_a_table_that_it_has_dropped(catalog, own
 def test_where_nothing_may_commit_one_alter_undoes_its_alter(catalog, own_service):
     service, catalog.refusal = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1"), ForbiddenError
     lake, (table, _) = service.lake, cloned(catalog, service)
-    catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes", INSISTS)
+    catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes")
     eventually(lambda: metric(service, table) == "l2")
     await_clean_up(lake, table)
     with nothing_rebuilt(lake):
-        lake.lakepin("index", "alter", NAME, *FRAME_INDEX, INSISTS)
+        lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
         eventually(lambda: metric(service, table) == "cosine")
     check(service, table)
 
@@ -167,7 +167,7 @@ def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommi
     service, table, _ = uncommitted
     lake, old = service.lake, [task.file.file_path for task in table.scan().plan_files()]
     for other in ("l2", "dot"):
-        done = catalog.in_the_clone("index", "alter", NAME, f"--metric={other}", INSISTS)
+        done = catalog.in_the_clone("index", "alter", NAME, f"--metric={other}")
         assert done.returncode == 0
         eventually(lambda other=other: metric(service, table) == other)
     writer.append(table, frames(300, 100))
@@ -178,7 +178,7 @@ def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommi
     stop(service.indexers[0])
     service.start_indexer(0)
     lake.store("reset")
-    lake.lakepin("index", "alter", NAME, *FRAME_INDEX, INSISTS)
+    lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
     eventually(lambda: metric(service, table) == "cosine")
     old_files = "|".join(path.rpartition("/")[2] for path in old)
     assert not lake.store_stats(client="^indexer$", key=old_files)["requests"]
@@ -188,7 +188,7 @@ def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommi
 def test_without_commits_it_purges_nothing_by_way_of_another_index(catalog, uncommitted):
     service, table, objects = uncommitted
     lake, folder = service.lake, index_folder(service.lake, table)
-    assert catalog.in_the_clone("index", "drop", NAME, INSISTS).returncode == 0
+    assert catalog.in_the_clone("index", "drop", NAME).returncode == 0
     assert catalog.in_the_clone("index", "create", NAME, "--text=notes", "--wait").returncode == 0
     stop(service.indexers[0])
     service.start_indexer(0)

@@ -33,7 +33,8 @@ def test_another_database_is_refused_while_no_indexer_runs(own_lake, own_service
     copy_catalog(lake, "catalog", "clone")
     original = file.rename(lake.folder / "original.db")
     (lake.folder / "clone.db").rename(file)
-    for decision in [*DECISIONS, ("commits", NAME, "off" if commits else "on")]:
+    others = [("commits", NAME, "off" if commits else "on"), ("folders", NAME, "--add=s3://lake/a")]
+    for decision in [*DECISIONS, *others]:
         done = lake.lakepin("index", *decision, check=False)
         assert done.returncode == 2 and "another database" in done.stderr
     original.rename(file)

@@ -109,7 +109,7 @@ def test_a_drop_fails_if_a_snapshot_is_kept_while_it_waits_for_its_witness(own_s
     with ThreadPoolExecutor() as pool:
         dropping = pool.submit(lake.lakepin, "index", "drop", NAME, "--purge", check=False)
         eventually(lambda: "lakepin.proof" in table.refresh().properties)
-        lake.lakepin("keep", NAME, "paper")
+        lake.lakepin("keep", NAME, "paper", "--unwitnessed")
         lake.store("faults", [])
     assert "kept snapshots paper" in dropping.result().stderr and index_files(folder)
     check_exact(service, table, table.metadata.current_snapshot_id, ref="paper")

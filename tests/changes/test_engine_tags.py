@@ -54,9 +54,11 @@ def test_it_is_kept_and_released_without_a_commit(own_service):
     assert towels(service, **PAPER) == 1
     lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
     assert towels(service, **PAPER) == 1
-    assert "with an engine" in lake.lakepin("keep", NAME, "paper", "--release").stdout
+    advice = lake.lakepin("keep", NAME, "paper", "--release").stdout
+    assert "with an engine" in advice and "two tags of your own" in advice
     check_refused(service)
-    assert "use an engine" in lake.lakepin("keep", NAME, "paper", "--release", check=False).stderr
+    advice = lake.lakepin("keep", NAME, "paper", "--release", check=False).stderr
+    assert "use an engine" in advice and "two tags of your own" in advice
     assert table.refresh().metadata_location == metadata
 
 

@@ -289,6 +289,9 @@ class TwoServers:
         with suppress(Refused):
             return self.service.search(table, node, count=True, deadline_ms=300, **request)["count"]
 
+    def first_count(self, table, node, **request):
+        return eventually(lambda: self.count(table, node, **request))
+
     def check_that_only_node_0_lacks(self, rows):
         for table, node in itertools.product(self.tables, range(1, 5)):
             eventually(lambda it=table, node=node: self.service.status(it, node)["rows"] == rows)
@@ -363,3 +366,8 @@ def test_no_request_for_a_snapshot_gets_a_lost_one(own_service, monkeypatch, is_
         for way in [{"exact": snapshot}, {"at_least": snapshot}, {"ref": "main"}, {"as_of": now}]:
             assert servers.count(table, 0, snapshot=way) != 20, way
         assert servers.count(table, 0, max_staleness_ms=3_600_000) != 20
+        # Refusals alone would pass the checks above.
+        for way in [{"ref": "main"}, {"as_of": now}]:
+            assert servers.first_count(table, 0, snapshot=way) == 10, way
+        # A cold node has served no snapshot that could be stale.
+        assert is_cold or servers.first_count(table, 0, max_staleness_ms=3_600_000) == 10

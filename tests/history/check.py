@@ -28,6 +28,7 @@ from .record import Timeline, read
 from .rig import SPAWN
 from .scan import Archive
 from .uncommitted import ChoicesWithoutCommits
+from .writer import KEPT
 
 LEAST_RECALL, EXAMPLES_KEPT = 0.95, 3
 # Recall is a mean. A kind with fewer answers than this is judged as if the rest were perfect.
@@ -162,6 +163,7 @@ class Checker:
         parts = {stage["name"]: stage["parts"] for stage in explain.get("stages", [])}
         ways = {
             "in a batch": "index" in exchange["answer"],
+            "kept name": request.get("snapshot") == {"ref": KEPT},
             "max_distance": "max_distance" in request.get("vector", {}),
             "directory of cells": explain.get("entries_scanned"),
             "BM25 in runs": "words" in parts and parts.get("rank", 0) < explain["segments"] / 2,

@@ -11,13 +11,14 @@ import uvloop
 from .owed import CURSOR_SECONDS, DEFAULT_DEADLINE_MS, WORTH_A_RETRY, deadline_of
 from .queries import Queries, next_page
 from .record import Log
+from .writer import KEPT
 
 # How long after its deadline a query counts as never answered.
 PATIENCE_SECONDS = 45
 # Like a load balancer, a client sends only a trickle to a node that did not reply last time, or
 # that owes it this many answers.
 BACKLOG, TRICKLE = 100, 0.02
-PAGING_SHARE, BATCH_SHARE, EXPORT_SHARE = 0.06, 0.01, 0.02
+PAGING_SHARE, BATCH_SHARE, EXPORT_SHARE, KEPT_SHARE = 0.06, 0.01, 0.02, 0.02
 # A reader waits up to one of these between its pages, so that the table changes meanwhile.
 PAUSES_SECONDS, RETRY_SECONDS = [0, 3, 12], 0.5
 
@@ -93,6 +94,7 @@ def parsed(body):
 
 async def load(folder, urls, seed, rate, total):
     queries, gaps = Queries(seed), random.Random(f"gaps {seed}")
+    on_kept = Queries(f"kept {seed}")
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         client, due, viewed = Client(folder, urls, seed, session), time.monotonic(), 0
         async with asyncio.TaskGroup() as conversations:
@@ -108,6 +110,10 @@ async def load(folder, urls, seed, rate, total):
                 if gaps.random() < EXPORT_SHARE:
                     whole = {"kind": "first of all pages", "request": queries.export(view)}
                     conversations.create_task(client.converse(whole, shares=(1, 1)))
+                if view["has_kept"] and on_kept.random.random() < KEPT_SHARE:
+                    kind, request = on_kept.draw(view)
+                    request["snapshot"] = {"ref": KEPT}
+                    conversations.create_task(client.converse({"kind": kind, "request": request}))
         client.log.close()
 
 

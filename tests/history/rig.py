@@ -8,14 +8,14 @@ from contextlib import ExitStack, contextmanager
 
 import orjson
 import requests
-from harness import LAKEPIN, Lake, eventually, free_ports
+from harness import LAKEPIN, Lake, eventually, free_ports, kept_tag
 from harness.clocks import FAKETIME, remove_faketime_files
 
 from . import catalog, network
 from .catalog import TABLE
 from .clients import exchange_of, parsed
 from .record import Log
-from .writer import INDEX, LIVE_ROWS, Writer
+from .writer import INDEX, KEPT, LIVE_ROWS, Writer
 
 SPAWN = multiprocessing.get_context("spawn")
 # The hold on pins and unused index files, when it is not shortened.
@@ -63,9 +63,8 @@ class Rig(ExitStack):
         self.lake = self.enter_context(Lake(self.folder, catalog_uri=f"{self.catalog_url}/writer"))
         self.lake.commits = commits
         self.writer = Writer(self.lake, seed, rows)
-        flags = [f"--max-segment-rows={segment_rows}"]
-        if not commits:
-            flags.append(f"--catalog={self.catalog_url}/operator")
+        self.operator = [] if commits else [f"--catalog={self.catalog_url}/operator"]
+        flags = [f"--max-segment-rows={segment_rows}", *self.operator]
         self.lake.lakepin("index", "create", TABLE, *INDEX, *flags)
         for name in self.indexers:
             self.lake.bind_address(TABLE, f"{self.catalog_url}/{name}")
@@ -76,6 +75,13 @@ class Rig(ExitStack):
         eventually(self.has_version, timeout=300)
         self.catch_up()
         return self
+
+    def keep_a_name(self):
+        """An engine's plain tag, which only its note in the registry lets a node serve."""
+        with self.writer.detour():
+            self.catch_up()
+            kept_tag(self.lake, self.writer.table, KEPT, None, *self.operator)
+        self.catch_up()
 
     def has_version(self):
         states = self.folder.glob("store/lake/tables/*/_lakepin/*/*/state.json")

@@ -51,6 +51,7 @@ def record(folder, settings):
         processes = settings.nodes, settings.indexers, settings.hold_seconds, caches
         segment_rows = max(settings.rows // SEGMENTS, LEAST_SEGMENT_ROWS)
         rig.launch(settings.seed, *processes, segment_rows, settings.rows, bool(settings.commits))
+        rig.keep_a_name()
         rig.writer.retained_seconds = settings.retained_seconds
         rig.writer.spared_seconds = settings.spared_seconds
         extent = settings.seconds, settings.faults, bool(settings.until_clean_up)

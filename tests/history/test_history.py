@@ -53,7 +53,8 @@ def exchanges(folder):
 
 def test_a_short_run_keeps_every_promise(checker, exchanges):
     assert len(exchanges) >= Settings.queries and len(checker.events["fault"]) == Settings.faults
-    assert checker.conclude(checker.exchanges(exchanges)).unknown() == {}
+    report = checker.conclude(checker.exchanges(exchanges))
+    assert report.unknown() == {} and report.ways["kept name"]
 
 
 @pytest.mark.own_cores(12)

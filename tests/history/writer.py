@@ -3,6 +3,7 @@
 import os
 import random
 import time
+from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
 
@@ -21,7 +22,7 @@ DIMENSIONS, EPISODE_ROWS = 32, 20
 WORDS = "the cup gripper slipped lid red towel drawer blue dropped café handle jammed spill".split()
 WORD_SHARES = 1 / np.arange(1, len(WORDS) + 1) / sum(1 / np.arange(1, len(WORDS) + 1))
 MODELS = ["v5", "v6", "v7", "v7", None]
-TAGS = ["release", "nightly"]
+TAGS, KEPT = ["release", "nightly"], "paper"
 SCHEMA = pa.schema(
     {
         "frame_id": pa.int64(),
@@ -142,6 +143,18 @@ class Writer:
         refs = self.table.manage_snapshots()
         refs.create_branch(int(self.head), name or self.random.choice(TAGS)).commit()
 
+    @contextmanager
+    def detour(self):
+        """While this lasts, the head has some of its rows in files of their own. So a tag on it
+        spares no file that an expiry would otherwise take, and no random choice is used up."""
+        head, rows = int(self.head), pa.concat_tables(map(self.rows_of, self.files))
+        rows = rows.sort_by("frame_id").slice(max(len(rows) - LIVE_ROWS // 2, 0))
+        starts = range(0, len(rows), FILE_ROWS)
+        self.commit(self.files, [rows.slice(start, FILE_ROWS) for start in starts])
+        yield
+        self.table.manage_snapshots().set_current_snapshot(head).commit()
+        self.publish()
+
     def expire(self, retained_seconds=None):
         """Expires the old snapshots that have no tag, and deletes the files that only they used."""
         metadata = self.table.refresh().metadata
@@ -182,6 +195,7 @@ class Writer:
             "snapshots": self.committed[-100:],
             "moved_at_ms": self.moved_at_ms[-100:],
             "frames": [max(self.next_frame - self.rows // 2, 0), self.next_frame],
+            "has_kept": KEPT in self.table.refs(),
         }
         (self.folder / "view.new").write_bytes(orjson.dumps(view))
         (self.folder / "view.new").replace(self.folder / "view.json")

@@ -27,7 +27,7 @@ pub use commands::choosing::{Chosen, CommitChoice, choose_commits, finish_choice
 pub use commands::create::{CreateOptions, create, create_with};
 pub use commands::dropping::{DropOptions, Dropped, drop_index};
 pub use commands::folders::change_folders;
-pub use commands::keep::{keep, release, release_with, require_keepable};
+pub use commands::keep::{keep, keep_with, release, release_with, require_keepable};
 pub use commands::orphans::{Orphan, orphans, remove_orphans};
 pub use commands::purging::{Remains, tend_drops, withdraw_objections};
 pub use error::{Error, Result, Unindexed};

@@ -2,7 +2,7 @@
 //! original at another address from passing for a clone.
 //!
 //! No rule can tell such a clone from the original, but a running indexer can: it does not see the
-//! clone's commits. So before an alter or a drop, a command commits a *proof* to its own table, and asks
+//! clone's commits. So before it changes an index, a command commits a *proof* to its own table, and asks
 //! the planner whether that shows. Where it can make no commit, the two compare their catalogs' servers
 //! and tables, and without a planner it goes by what the index last saw of both. Unless a commit or a server
 //! has shown that they work in one catalog, the decision can be undone for seven days. An indexer whose
@@ -46,8 +46,46 @@ enum Testimony {
     Absent,
 }
 
+/// Whether a command may commit a proof, where the index has the consent.
+#[derive(Clone, Copy)]
+pub(crate) enum Proof {
+    Allowed,
+    /// Only to a catalog that shows no [instance](Instance) to compare.
+    LastResort,
+    Forbidden,
+}
+
+/// Fails if our catalog can be told from that of `index`. A command passes this before it changes an index,
+/// or upgrades it. Says whether a planner has witnessed that the two are one.
+///
+/// A user who `needs_no_witness` gets past any doubt, but not past a planner that misses our commit.
+pub(crate) async fn require_no_clone(
+    catalog: &Catalog,
+    index: &Index,
+    proof: Proof,
+    needs_no_witness: bool,
+) -> Result<bool> {
+    // The planners of an earlier release cannot answer.
+    let can_ask = !index.awaits_upgrade();
+    let proves = can_ask
+        && index.may_commit()
+        && match proof {
+            Proof::Allowed => true,
+            Proof::LastResort => instance_of(catalog, &index.table).await.is_none(),
+            Proof::Forbidden => false,
+        };
+    if proves && require_witness(&index.registration.consenting(catalog), index).await? {
+        return Ok(true);
+    }
+    match (needs_no_witness, can_ask) {
+        (true, _) => Ok(false),
+        (false, true) => require_same_catalog(catalog, index).await,
+        (false, false) => require_last_seen(catalog, index).await.map(|()| false),
+    }
+}
+
 /// Says whether a planner of `index` sees a commit to its table, and fails if one does not.
-pub(crate) async fn require_witness(catalog: &Catalog, index: &Index) -> Result<bool> {
+async fn require_witness(catalog: &Catalog, index: &Index) -> Result<bool> {
     match hear(catalog, index, WORK_FORMAT).await? {
         Testimony::Unseen => Err(Error::Invalid(format!(
             "the indexers of {} do not see this catalog's commits, so it may be a clone of theirs: \
@@ -80,7 +118,7 @@ impl Sight {
 
 /// Where no commit is a proof: fails if our catalog can be told from that of the planner of `index`, or without
 /// one from what the index last saw. Says whether a planner reaches the very [instance](Instance) that we do.
-pub(crate) async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Result<bool> {
+async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Result<bool> {
     let (Index { table, store, .. }, began, mut doubted_since) = (index, Instant::now(), None);
     while store.has_planner().await? {
         let answer = ask(store, WORK_FORMAT, ObjectId::random()).await?;
@@ -107,10 +145,15 @@ pub(crate) async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Re
 }
 
 /// Fails if our catalog can be told from the one that `index` last saw at this address.
-pub(crate) async fn require_last_seen(catalog: &Catalog, index: &Index) -> Result<()> {
+async fn require_last_seen(catalog: &Catalog, index: &Index) -> Result<()> {
     let Index { table, state, registration, .. } = index;
     let is_waived = state.generation <= registration.binding.waived_generation;
-    if !(is_waived || index.changes_catalog() || state.is_continued_by(table)) {
+    // The state was read after the table, so a planner may have written it for a later one.
+    if !(is_waived
+        || index.changes_catalog()
+        || state.is_continued_by(table)
+        || state.is_continued_by(&catalog.load(&table.name).await?))
+    {
         return Err(clone_refusal("the index has seen a commit that it lacks"));
     }
     let last = registration.notes.databases.get(catalog.fingerprint());

@@ -6,7 +6,9 @@ use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::ErrorCode;
-use lakepin_version::{Error, Index, KeptTag, Resolution, Standing, WantedSnapshot, resolve};
+use lakepin_version::{
+    Error, Index, KeptTag, Resolution, SAFE_REMOVAL, Standing, WantedSnapshot, resolve,
+};
 
 use super::{announce, plain_table};
 use crate::settings::Settings;
@@ -27,20 +29,14 @@ pub struct Args {
     /// End the name, and remove its tag if lakepin may commit
     #[arg(long, conflicts_with = "snapshot")]
     release: bool,
-    /// Release it although the catalog cannot be told from a clone
-    #[arg(long, requires = "release")]
+    /// Keep or release it although this catalog seems to be a clone
+    #[arg(long, conflicts_with = "list")]
     unwitnessed: bool,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
-    let mut table = catalog.load(&args.table).await?;
-    if args.name.is_some()
-        && let Standing::Owns(index) = Index::find(&catalog, table.clone()).await?
-        && lakepin_version::finish_choice(&catalog, &index).await?
-    {
-        table = catalog.load(&args.table).await?;
-    }
+    let table = catalog.load(&args.table).await?;
     match args.name {
         None => list(&catalog, &table).await,
         Some(name) if args.release => {
@@ -49,14 +45,14 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
             announce(format_args!("released snapshot {id}"));
             if tag_now(&catalog, &table, &name).await.is_some() {
                 announce(format_args!(
-                    "its tag stays, and holds expiry back until you remove it with an engine"
+                    "its tag stays, and holds expiry back. If you remove it with an engine, {SAFE_REMOVAL}"
                 ));
             }
             super::index::announce_a_last_guard(&catalog, &table.name).await;
             Ok(())
         }
         Some(name) => {
-            let id = keep(&catalog, &table, &name, args.snapshot).await?;
+            let id = keep(&catalog, &table, &name, args.snapshot, args.unwitnessed).await?;
             match obstacle_to_old(&catalog, &table, &name).await? {
                 None => announce(format_args!("{}", confirmation(id, &name))),
                 Some(why) => {
@@ -94,8 +90,9 @@ async fn keep(
     table: &Table,
     name: &str,
     id: Option<i64>,
+    unwitnessed: bool,
 ) -> anyhow::Result<i64> {
-    let outcome = lakepin_version::keep(catalog, table, name, id).await;
+    let outcome = lakepin_version::keep_with(catalog, table, name, id, unwitnessed).await;
     if let (None, Err(Error::NoSuchSnapshot(cause))) = (id, &outcome) {
         let current = Index::load(catalog, &table.name).await?.current();
         let behind =
@@ -129,10 +126,10 @@ async fn obstacle_to_old(
     table: &Table,
     name: &str,
 ) -> anyhow::Result<Option<&'static str>> {
-    match lakepin_version::kept(table).into_iter().find(|tag| tag.name == name) {
-        Some(tag) => obstacle(&Index::find(catalog, table.clone()).await?, &tag).await,
-        None => Ok(None),
-    }
+    let Some(tag) = lakepin_version::kept(table).into_iter().find(|tag| tag.name == name) else {
+        return Ok(None);
+    };
+    obstacle(&Index::find(catalog, catalog.load(&table.name).await?).await?, &tag).await
 }
 
 async fn list(catalog: &Catalog, table: &Table) -> anyhow::Result<()> {

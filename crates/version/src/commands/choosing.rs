@@ -15,7 +15,7 @@ use crate::metadata::tags::{has_two_endless_tags, last_guard};
 use crate::rules::properties;
 use crate::stored::consent::Consent;
 use crate::stored::registry::{Binding, Registration};
-use crate::witness::{require_last_seen, require_same_catalog};
+use crate::witness::{Proof, require_no_clone};
 
 /// What [`choose_commits`] is asked for.
 #[derive(Debug, Clone, Copy, Default)]
@@ -81,13 +81,9 @@ async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> R
         return Ok(Chosen::AtTheBind);
     }
     require_right(catalog, index).await?;
-    let is_waiting = index.awaits_upgrade();
-    match (choice.needs_no_witness, is_waiting) {
-        (true, _) => {}
-        (false, true) => require_last_seen(catalog, index).await?,
-        (false, false) => _ = require_same_catalog(catalog, index).await?,
-    }
-    if !is_waiting {
+    // The operator may be ending the commits because no more are safe.
+    require_no_clone(catalog, index, Proof::Forbidden, choice.needs_no_witness).await?;
+    if !index.awaits_upgrade() {
         index.store.forget_choices().await?;
         return carry_out(catalog, index, consent).await.map(|()| Chosen::Now);
     }

@@ -10,6 +10,7 @@ use crate::commands::stamping::{attach, consenting, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, load_as_listed, twins_of};
+use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::locations::{homes_of, parent_of};
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
@@ -22,7 +23,7 @@ use crate::stored::accepted::Accepted;
 use crate::stored::consent::Consent;
 use crate::stored::definition::{Definition, IndexSpec};
 use crate::stored::registry::{Registration, Registry};
-use crate::witness::require_another_catalog;
+use crate::witness::{Proof, require_another_catalog, require_no_clone};
 
 /// Declares the index of a table, for the indexers to build. Declaring the same one again is fine, and
 /// finishes a call that was interrupted.
@@ -88,7 +89,8 @@ pub async fn create_with(
     }
     Err(Error::Invalid(format!(
         "{} names another index, and no commit has changed that: run `lakepin index create` again \
-         with the right to commit, or remove the table's lakepin properties and tags with an engine",
+         with the right to commit, or remove the table's lakepin properties and tags with an engine, \
+         but {SAFE_REMOVAL}",
         table.name
     )))
 }
@@ -139,6 +141,7 @@ async fn accept(
         && index.may_commit()
         && properties::folder(table).as_ref() != Some(&registration.location)
     {
+        require_no_clone(catalog, index, Proof::Forbidden, needs_no_witness).await?;
         attach(catalog, table, &index.amend(catalog, |_| Ok(())).await?.1).await?;
     }
     Ok(index.latest().clone())

@@ -6,21 +6,23 @@ use crate::commands::choosing::finish_choice;
 use crate::commands::rights::require_right;
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::witness::{require_same_catalog, require_witness};
+use crate::witness::{Proof, require_no_clone};
 
 /// Fails unless a command on its table may alter or drop `index`. Says whether a planner has
-/// [witnessed](crate::witness) that the table is no clone.
-///
-/// A user who `needs_no_witness` gets past any doubt, but not past a planner that misses our commit.
+/// [witnessed](require_no_clone) that the table is no clone.
 pub(crate) async fn require_decision(
     catalog: &Catalog,
     index: &Index,
     needs_no_witness: bool,
 ) -> Result<bool> {
     require_right(catalog, index).await?;
+    // The upgrade notes the tags of the table that it is given.
+    if index.awaits_upgrade() {
+        require_no_clone(catalog, index, Proof::Forbidden, needs_no_witness).await?;
+    }
     // A planner may have recorded a rename meanwhile, and the consent holds only from then on.
     let is_renamed = !index.registration.binding.has_name(&index.table.name);
-    let now = match Box::pin(finish_choice(catalog, index)).await? || is_renamed {
+    let mut now = match Box::pin(finish_choice(catalog, index)).await? || is_renamed {
         true => Index::load(catalog, &index.table.name).await?,
         false => index.clone(),
     };
@@ -31,9 +33,9 @@ pub(crate) async fn require_decision(
              date: first run `lakepin index commits {name} on` or `off`"
         )));
     }
-    now.store_upgrade(catalog).await?;
-    if now.may_commit() && require_witness(&now.registration.consenting(catalog), &now).await? {
-        return Ok(true);
+    if now.awaits_upgrade() {
+        now.store_upgrade(catalog).await?;
+        now = Index::load(catalog, &index.table.name).await?;
     }
-    Ok(!needs_no_witness && require_same_catalog(catalog, &now).await?)
+    require_no_clone(catalog, &now, Proof::Allowed, needs_no_witness).await
 }

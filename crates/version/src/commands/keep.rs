@@ -7,6 +7,7 @@ use iceberg::TableUpdate;
 use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
+use crate::commands::choosing::finish_choice;
 use crate::commands::stamping::{consenting, is_worth_another_try, reloaded};
 use crate::commits::{endless_tag, last_pair, unmoved, upgrades};
 use crate::error::{Error, Result};
@@ -14,6 +15,7 @@ use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
+use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
     OwnTag, is_our_name, last_guard, last_post, may_tag, new_anchor, tagged_snapshot, tags,
@@ -22,7 +24,7 @@ use crate::rules::properties;
 use crate::stored::log::versions::Versions;
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
-use crate::witness::require_same_catalog;
+use crate::witness::{Proof, require_no_clone};
 
 /// Keeps a snapshot that the index serves or will under `name`, and returns its id. That is by default the
 /// snapshot of an engine's tag with this name, or else the newest indexed. Asking twice is fine.
@@ -34,6 +36,18 @@ pub async fn keep(
     table: &Table,
     name: &str,
     snapshot_id: Option<i64>,
+) -> Result<i64> {
+    keep_with(catalog, table, name, snapshot_id, false).await
+}
+
+/// The same. A user who `needs_no_witness` vouches that the catalog is no clone, whose note would hold for
+/// its original.
+pub async fn keep_with(
+    catalog: &Catalog,
+    table: &Table,
+    name: &str,
+    snapshot_id: Option<i64>,
+    needs_no_witness: bool,
 ) -> Result<i64> {
     if name.is_empty() || name == MAIN_BRANCH || is_our_name(name) {
         return Err(Error::Invalid(format!("{name:?} cannot name a kept snapshot")));
@@ -47,6 +61,10 @@ pub async fn keep(
         }
         (index, _) => index?,
     };
+    require_no_stranger(catalog, &index, needs_no_witness).await?;
+    Box::pin(finish_choice(catalog, &index)).await?;
+    // The table may have had commits and an expiry while a planner was asked.
+    let index = Index::load(catalog, &table.name).await?;
     let tagged = tagged_snapshot(&index.table, name);
     let id = match snapshot_id.or(tagged.filter(|_| index.by_mark(name).is_none())) {
         Some(id) if tagged == Some(id) => id,
@@ -94,6 +112,16 @@ fn with_an_engine(why: &impl std::fmt::Display, index: &Index, name: &str, id: i
 }
 
 /// A note holds for every table that the index serves, so neither a copy nor a clone may change it.
+async fn require_no_stranger(
+    catalog: &Catalog,
+    index: &Index,
+    needs_no_witness: bool,
+) -> Result<()> {
+    require_own(catalog, index).await?;
+    Box::pin(require_no_clone(catalog, index, Proof::LastResort, needs_no_witness)).await.map(drop)
+}
+
+/// Fails for a copy, and at an address that is not bound.
 async fn require_own(catalog: &Catalog, index: &Index) -> Result<()> {
     let name = &index.table.name;
     let is_spelling = index.registration.binding.name.as_ref().is_some_and(|it| it.resembles(name));
@@ -286,31 +314,35 @@ pub async fn release_with(
     name: &str,
     needs_no_witness: bool,
 ) -> Result<i64> {
-    let index = match Index::find(catalog, table.clone()).await? {
-        Standing::Owns(index) => Some(*index),
-        _ => None,
-    };
+    let (mut table, mut index) = (table.clone(), own_index(catalog, table).await?);
+    // The upgrade gives a note to a tag that has had none.
+    let has_note = |it: &Index| noted_snapshot(it, name).is_some() || it.awaits_upgrade();
+    let ends_a_note = index.as_ref().is_some_and(has_note);
+    if let Some(found) = &index {
+        if ends_a_note {
+            require_no_stranger(catalog, found, needs_no_witness).await?;
+        }
+        if Box::pin(finish_choice(catalog, found)).await? || ends_a_note {
+            table = reloaded(catalog, &table).await?;
+            index = own_index(catalog, &table).await?;
+        }
+    }
+    let table = &table;
     let tagged = tagged_snapshot(table, name).filter(|_| !is_our_name(name));
-    let notes = index.iter().flat_map(|it| it.registration.notes.tags.get(name)).flatten();
-    let noted = notes.filter(|it| it.holds_by_name || it.is_kept).max_by_key(|it| it.is_kept);
-    let Some(snapshot_id) = tagged.or(noted.map(|it| it.snapshot_id)) else {
+    let Some(snapshot_id) = tagged.or_else(|| noted_snapshot(index.as_ref()?, name)) else {
         return Err(Error::NoSuchSnapshot(format!("{} keeps no `{name}`", table.name)));
     };
-    // The upgrade gives a note to a tag that has had none.
-    let noting = index.as_ref().filter(|it| noted.is_some() || it.awaits_upgrade());
+    let noting = index.as_ref().filter(|it| ends_a_note && has_note(it));
     if let Some(index) = noting {
-        require_own(catalog, index).await?;
         // Earlier indexers can make this fail, and a release that is refused must leave the tag.
         index.store_upgrade(catalog).await?;
-        // A clone's marked tag is marked in its original too, where it needs no note.
-        if !needs_no_witness && index.by_mark(name).is_none() {
-            require_same_catalog(catalog, index).await?;
-        }
     }
     let committing = match require_consent(catalog, table, index.as_ref()).await {
         Err(why) if noting.is_none() => {
-            let remedy = format!("lakepin cannot remove the tag `{name}`, so use an engine: {why}");
-            return Err(Error::Invalid(remedy));
+            return Err(Error::Invalid(format!(
+                "lakepin cannot remove the tag `{name}`, so use an engine, but {SAFE_REMOVAL}. The \
+                 cause: {why}"
+            )));
         }
         consent => consent.ok().filter(|_| tagged.is_some()),
     };
@@ -338,6 +370,20 @@ pub async fn release_with(
         confirm(catalog, index, &reloaded(catalog, table).await?, name).await?;
     }
     Ok(snapshot_id)
+}
+
+async fn own_index(catalog: &Catalog, table: &Table) -> Result<Option<Index>> {
+    Ok(match Index::find(catalog, table.clone()).await? {
+        Standing::Owns(index) => Some(*index),
+        _ => None,
+    })
+}
+
+/// The snapshot of a note of `name` that has not been released.
+fn noted_snapshot(index: &Index, name: &str) -> Option<i64> {
+    let notes = index.registration.notes.tags.get(name)?.iter();
+    let noted = notes.filter(|it| it.holds_by_name || it.is_kept).max_by_key(|it| it.is_kept);
+    noted.map(|it| it.snapshot_id)
 }
 
 /// Returns the table without the tag.

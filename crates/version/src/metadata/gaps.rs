@@ -14,7 +14,7 @@ use lakepin_lake::Table;
 
 use crate::metadata::snapshots::{line_from, order_of};
 
-/// How a user can remove our tags without that danger.
+/// How a user can remove tags without that danger.
 pub const SAFE_REMOVAL: &str = "first give the head two tags of your own that never age, since an expiry \
     by Iceberg before 1.10 can otherwise delete live data files";
 

@@ -107,8 +107,10 @@ fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
     } else if !stale.is_empty() {
         check.fault(
             format!("past their maximum age, and holding expiry back: {}", stale.join(", ")),
-            "start `lakepin indexer`, which removes them, or run `lakepin index drop`. If indexers \
-             cannot commit to this catalog, remove them with an engine",
+            format!(
+                "start `lakepin indexer`, which removes them, or run `lakepin index drop`. If indexers \
+                 cannot commit to this catalog, remove them with an engine, but {SAFE_REMOVAL}"
+            ),
         )
     } else {
         check.ok(format!("{} of lakepin's, none overdue", tags.len()))

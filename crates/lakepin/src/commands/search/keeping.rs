@@ -262,7 +262,9 @@ impl Tag {
     async fn set(&self, catalog: &Catalog) -> anyhow::Result<()> {
         let Self { table, name, snapshot: SnapshotName { id, schema_id, .. }, side } = self;
         let kept = lakepin_version::keep(catalog, table, name, Some(id.0)).await;
-        kept.with_context(|| format!("cannot keep snapshot {id} of {}", table.name))?;
+        kept.with_context(|| {
+            format!("cannot keep snapshot {id} of {} by `lakepin keep`", table.name)
+        })?;
         if let Some(side) = side {
             eprintln!("{side}: kept snapshot {id} as {name}, for --side-snapshot {side}={name}");
             return Ok(());

@@ -68,7 +68,8 @@ impl Run {
                 is_right = is_done == (address.is_empty() && self.release(tag));
             }
             (4 | 16 | 17, _) => {
-                let is_done = keep(catalog, &table, "paper", Some(self.head)).await.is_ok();
+                let is_done =
+                    keep_with(catalog, &table, "paper", Some(self.head), true).await.is_ok();
                 is_right = is_done == (address.is_empty() && self.keep(tag));
             }
             (5..8, _) => plan(&world, address).await,
