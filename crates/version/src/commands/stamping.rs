@@ -145,11 +145,25 @@ pub(crate) async fn stamp(
     loop {
         tries += 1;
         let base = base_of_try(catalog, table, tries).await?;
+        if guarded_index(&base).is_some_and(|id| id != index.id) && has_ended(&base, index).await? {
+            return Ok(());
+        }
         match try_to_stamp(catalog, &base, index).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return outcome,
         }
     }
+}
+
+/// Whether `index` was dropped or has lost its table while the command was held up. Its stamp would then take
+/// the guard from its successor, whose served snapshots may rest on that.
+async fn has_ended(table: &Table, index: &Registration) -> lakepin_lake::Result<bool> {
+    let registry = RegistryFile::beside(table, &index.location).read().await;
+    let registry = registry.map_err(|error| match error {
+        Error::Lake(error) => error,
+        other => LakeError::Catalog(other.to_string()),
+    })?;
+    Ok(registry.get(index.id).is_some_and(|it| !it.is_live() || it.binding.name.is_none()))
 }
 
 async fn try_to_stamp(
