@@ -66,4 +66,6 @@ Three [earlier audits](fault-testing.md), with 39 to 43%, and one long history, 
 
 ## What was checked
 
-With the binary of bb048b95, every marked test passed on three cores, most of them beside another test. The whole second phase had not yet run on 32.
+With the binary of bb048b95, every marked test passed on three cores, most of them beside another test. 
+The first full run on 32 cores took 1,314 s, with the outside programs installed already: 181 s for the build, 659 s for the first phase and 470 s for the second. The target is 900 s.
+It had three failures, each with a cause in the code. Two were seeds of the serving simulation ([taking-turns](taking-turns.md)), and a new test did not expect Trino's second commit, for its statistics.
