@@ -41,6 +41,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [keeping-up-with-ingest](keeping-up-with-ingest.md) | Covering new segments within seconds | Current |
 | [overview](overview.md) | An index of cells within each run | Replaced by [directory-of-cells](directory-of-cells.md) |
 | [cell-directory](cell-directory.md) | Why release 0.1.0 had no directory of cells | Replaced by [directory-of-cells](directory-of-cells.md) |
+| [order-by-space](order-by-space.md) | Two studies of an index in the order of vector space, and why it was not built | Current |
 
 ## Text, filters and queries
 
