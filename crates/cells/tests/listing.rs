@@ -14,7 +14,6 @@ use lakepin_cells::{
     CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
 };
 use lakepin_nearest::{Coverage, Inquiry, Search, SearchStep, StripeReport};
-use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
 use lakepin_segment::vector::{Approximate, CellId, Metric, Request, Segments, VectorScope};
 use lakepin_segment::{
@@ -298,7 +297,7 @@ fn random_search(rng: &mut Rng, request: Request, cells: usize) -> CellSearch {
     ];
     let words = rng.choice(words).filter(|_| rng.bool());
     CellSearch {
-        filter: sql.map(|sql| Predicate::parse(&sql, &schema(), &FILTERS).unwrap()),
+        filter: sql.map(|sql| lakepin_sql::predicate(&sql, &schema(), &FILTERS).unwrap()),
         text: words.map(|words| TextQuery::parse(&words, &columns(request.metric).texts).unwrap()),
         request,
         is_distinct: false,

@@ -10,7 +10,7 @@ use lakepin_cells::{
     CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
 };
 use lakepin_nearest::{CellListing, Inquiry};
-use lakepin_segment::filter::{Key, Predicate};
+use lakepin_segment::filter::Key;
 use lakepin_segment::vector::{Approximate, Metric, Request, VectorPart};
 
 const CELLS: usize = 120_000;
@@ -87,7 +87,7 @@ fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<CellListing>
     let schema = Schema::builder().with_fields([Arc::new(label)]).build().unwrap();
     let query = Approximate { values: query.to_vec(), error: 0.0 };
     let search = CellSearch {
-        filter: sql.map(|sql| Predicate::parse(sql, &schema, &[LABEL]).unwrap()),
+        filter: sql.map(|sql| lakepin_sql::predicate(sql, &schema, &[LABEL]).unwrap()),
         text: None,
         request: Request {
             query,

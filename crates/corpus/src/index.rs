@@ -122,7 +122,7 @@ impl CorpusIndex {
             Request { query: vector, from_examples, metric, limit, ceiling, exhaustive: false };
         let sql = Some(query.filter.join(" AND ")).filter(|sql| !sql.is_empty());
         let filter =
-            sql.map(|sql| Predicate::parse(&sql, &SCHEMA, &columns.filters)).transpose()?;
+            sql.map(|sql| lakepin_sql::predicate(&sql, &SCHEMA, &columns.filters)).transpose()?;
         let text =
             query.text.as_ref().map(|it| TextQuery::parse(it, &columns.texts)).transpose()?;
         let groups = query.distinct.map(|distinct| {

@@ -10,7 +10,6 @@ use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, run_in_memory};
 use lakepin_directory::{Directory, Effort, Run, RunBuilder, SegmentSummary};
-use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, Bm25Ranking, Statistics, Term, TextQuery, TextScope};
 use lakepin_segment::{Columns, RowSet, Segment, SegmentBuilder, TextColumn};
 
@@ -131,7 +130,7 @@ impl Fixture {
 
     /// The segments with a row that passes `sql`, and those that the directory names.
     fn filter(&self, sql: &str, effort: Effort) -> (RowSet, RowSet) {
-        let filter = Predicate::parse(sql, &schema(), &FILTERS).unwrap();
+        let filter = lakepin_sql::predicate(sql, &schema(), &FILTERS).unwrap();
         let find = |reads: &Reads| self.directory.may_match(reads, Some(&filter), None, effort);
         let (found, waves) = run_in_memory(&self.bodies, find).unwrap();
         assert!(waves <= usize::from(effort > Effort::Bounds), "{sql} took {waves} waves");

@@ -50,7 +50,7 @@ fn schema() -> Schema {
 }
 
 fn filter(sql: &str) -> Option<Predicate> {
-    Predicate::parse(sql, &schema(), &[1, 2]).ok()
+    lakepin_sql::predicate(sql, &schema(), &[1, 2]).ok()
 }
 
 /// The checksum is made anew, so that the damage reaches the parser.

@@ -222,8 +222,9 @@ impl Call {
             ceiling: f64::INFINITY,
             exhaustive: false,
         };
-        let filter =
-            filter.map(|sql| Predicate::parse(sql, &world::schema(), &FILTERS)).transpose()?;
+        let filter = filter
+            .map(|sql| lakepin_sql::predicate(sql, &world::schema(), &FILTERS))
+            .transpose()?;
         let text = text.map(|query| TextQuery::parse(query, &[notes()])).transpose()?;
         Ok(Self { capped: open.clone(), open, filter, text, round: ScanRound::ScanAll })
     }

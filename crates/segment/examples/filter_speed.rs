@@ -12,7 +12,7 @@ use fastrand::Rng;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, UnboundedCache, to_bytes};
-use lakepin_segment::filter::{Expression, FilterBuilder, FilterPart, Predicate};
+use lakepin_segment::filter::{Expression, FilterBuilder, FilterPart};
 use lakepin_segment::{Numbering, Partition, RowSet};
 use roaring::RoaringBitmap;
 
@@ -119,7 +119,7 @@ impl Table {
     }
 
     fn evaluate(&self, sql: &str) -> Result<Vec<RowSet>> {
-        let predicate = Predicate::parse(sql, &self.schema, &[0, 1, 2, 3, 4, 5, 6, 7])?;
+        let predicate = lakepin_sql::predicate(sql, &self.schema, &[0, 1, 2, 3, 4, 5, 6, 7])?;
         let evaluate = |Segment { object, parts }: &Segment| {
             predicate.evaluate(&self.reads, *object, self.rows, &|field| parts.get(field as usize))
         };

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use lakepin_blocks::{
     Block, Cache, CacheKey, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all, run_in_memory,
 };
-use lakepin_segment::filter::{Expression, Predicate};
+use lakepin_segment::filter::Expression;
 use lakepin_segment::text::{self, Analyzer, Bm25Ranking, TextQuery};
 use lakepin_segment::vector::{self, Metric};
 use lakepin_segment::{
@@ -96,7 +96,7 @@ fn text_query(query: &str) -> TextQuery {
 
 impl Mounted {
     fn filter(&self, reads: &Reads, sql: &str) -> Result<RowSet> {
-        let predicate = Predicate::parse(sql, &schema(), &columns().filters).unwrap();
+        let predicate = lakepin_sql::predicate(sql, &schema(), &columns().filters).unwrap();
         let Self { segment, .. } = self;
         predicate.evaluate(reads, segment.id(), segment.rows(), &|field| segment.filter(field))
     }

@@ -20,7 +20,6 @@ use lakepin_nearest::{Inquiry, SearchedSize};
 use lakepin_sandbox::mix::{FilterClause, LIMIT, MixArgs, MixQuery, QueryKind};
 use lakepin_sandbox::world::{self, VectorModel, World};
 use lakepin_segment::TextColumn;
-use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
 use lakepin_segment::vector::{Approximate, CellId, Metric, Request};
 use parking_lot::RwLock;
@@ -189,7 +188,7 @@ impl Options {
         let notes = [TextColumn { field: field(&schema, "notes"), analyzer: Analyzer::default() }];
         let (filter, text) = (body["filter"].as_str(), body["text"]["query"].as_str());
         CellSearch {
-            filter: filter.map(|sql| Predicate::parse(sql, &schema, &filters).unwrap()),
+            filter: filter.map(|sql| lakepin_sql::predicate(sql, &schema, &filters).unwrap()),
             text: text.map(|words| TextQuery::parse(words, &notes).unwrap()),
             request: request(truth::vector_of(query).to_vec()),
             is_distinct: false,

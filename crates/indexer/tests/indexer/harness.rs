@@ -9,7 +9,6 @@ use std::time::Duration;
 use lakepin_blocks::Reads;
 use lakepin_indexer::IndexerConfig;
 use lakepin_lake::{Catalog, CatalogConfig, Table, TableName};
-use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
 use lakepin_segment::vector::Metric;
 use lakepin_segment::{Address, Mask, RowMap, RowSet, Segment};
@@ -176,7 +175,7 @@ impl Index {
     }
 
     pub async fn filter(&self, root: &Root, sql: &str) -> Vec<Address> {
-        let predicate = Predicate::parse(sql, &root.schema, &root.columns.filters).unwrap();
+        let predicate = lakepin_sql::predicate(sql, &root.schema, &root.columns.filters).unwrap();
         let pick = |reads: &Reads, segment: &Segment| segment.passing(reads, &predicate);
         self.find(root, pick).await
     }

@@ -37,7 +37,7 @@ use crate::failure::Failure;
 use cores::Cores;
 use gauges::Gauges;
 use lag::Lag;
-use lakepin_segment::filter::parsing_bytes;
+use lakepin_sql::parsing_bytes;
 use lanes::{Lanes, RequestShape, expression_bytes, expressions};
 pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, MeterTotals};

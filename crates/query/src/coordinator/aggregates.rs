@@ -2,7 +2,8 @@
 
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
-use lakepin_segment::filter::{Aggregate, Context, Expression, Grouping, Key, Total, Totals};
+use lakepin_segment::filter::{Aggregate, Grouping, Key, Total, Totals};
+use lakepin_sql::Context;
 use serde::ser::{Error, SerializeMap};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -34,13 +35,13 @@ impl Aggregates {
         let (mut grouping, mut key_types, mut named) =
             (Grouping::default(), Vec::new(), Vec::new());
         for sql in &request.group_by {
-            let (expression, kind) = Expression::parse(sql, schema, indexed, context)
+            let (expression, kind) = lakepin_sql::expression(sql, schema, indexed, context)
                 .map_err(|cause| ErrorCode::BadRequest.because(format!("group_by: {cause}")))?;
             grouping.by.push(expression);
             key_types.push(kind);
         }
         for (name, sql) in &request.aggregates {
-            let aggregate = grouping.measure(sql, schema, indexed, context);
+            let aggregate = lakepin_sql::aggregate(&mut grouping, sql, schema, indexed, context);
             named.push((name.clone(), aggregate.map_err(|cause| refused(name, cause))?));
         }
         Ok(Some(Self { grouping, key_types, named }))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use lakepin_segment::filter::tables_of_subqueries;
+use lakepin_sql::tables_of_subqueries;
 use serde_json::value::RawValue;
 use tokio::task::block_in_place;
 use tokio::time::Instant;

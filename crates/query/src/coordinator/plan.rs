@@ -4,11 +4,12 @@ use chrono::{DateTime, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
-    Context, Expression, Pick, Predicate, check_single_valued, resolve_column, resolve_indexed,
+    Expression, Pick, Predicate, check_single_valued, resolve_column, resolve_indexed,
 };
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, VectorColumn};
+use lakepin_sql::Context;
 use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
@@ -196,7 +197,7 @@ impl<'a> Names<'a> {
 
     fn examples(&self, field: &str, filters: &[String]) -> Result<Vec<Pick>> {
         let pick = |(index, sql): (usize, &String)| {
-            Pick::parse(sql, self.schema, &self.columns.filters, self.context)
+            lakepin_sql::pick(sql, self.schema, &self.columns.filters, self.context)
                 .map_err(|cause| bad(&example_name(field, index, filters.len()), cause))
         };
         filters.iter().enumerate().map(pick).collect()
@@ -256,7 +257,7 @@ impl<'a> Names<'a> {
     }
 
     fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {
-        Predicate::parse_at(sql, self.schema, &self.columns.filters, self.context)
+        lakepin_sql::predicate_at(sql, self.schema, &self.columns.filters, self.context)
             .map_err(|cause| bad(part, cause))
     }
 
@@ -296,7 +297,7 @@ impl<'a> Names<'a> {
     }
 
     fn facet(&self, sql: &str) -> Result<(Expression, Type)> {
-        Expression::parse(sql, self.schema, &self.columns.filters, self.context)
+        lakepin_sql::expression(sql, self.schema, &self.columns.filters, self.context)
             .map_err(|cause| bad("facets", cause))
     }
 

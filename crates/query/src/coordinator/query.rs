@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use lakepin_blocks::{Patience, Reads};
-use lakepin_segment::filter::Context;
 use lakepin_segment::{Address, RowSet};
+use lakepin_sql::Context;
 use tokio::time::Instant;
 
 use super::aggregates::Aggregates;

@@ -11,9 +11,9 @@ use iceberg::spec::Schema;
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
 use lakepin_segment::filter::{
-    BoundSubquery, Context, FilterError, KeyList, KeyUnion, ListName, NamedList, Subquery,
-    SubqueryResult, resolve_column,
+    FilterError, KeyList, KeyUnion, ListName, NamedList, resolve_column,
 };
+use lakepin_sql::{BoundSubquery, Context, Subquery, SubqueryResult};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::PagingProgress;

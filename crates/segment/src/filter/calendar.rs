@@ -3,16 +3,21 @@
 use chrono::{DateTime, Datelike, NaiveDate, TimeDelta};
 use serde::{Deserialize, Serialize};
 
-pub(super) const NANOS_PER_MICRO: i128 = 1_000;
-pub(super) const NANOS_PER_SECOND: i128 = 1_000_000_000;
-pub(super) const NANOS_PER_DAY: i128 = 86_400 * NANOS_PER_SECOND;
+/// A microsecond.
+pub const NANOS_PER_MICRO: i128 = 1_000;
+/// A second.
+pub const NANOS_PER_SECOND: i128 = 1_000_000_000;
+/// A day in UTC.
+pub const NANOS_PER_DAY: i128 = 86_400 * NANOS_PER_SECOND;
 
 /// DuckDB stores `infinity` as the largest value of its type, and `-infinity` as the negative of that.
-pub(super) const INFINITE_DATE: i128 = i32::MAX as i128 * NANOS_PER_DAY;
-pub(super) const INFINITE_MICROS: i128 = i64::MAX as i128 * NANOS_PER_MICRO;
-pub(super) const INFINITE_NANOS: i128 = i64::MAX as i128;
+pub const INFINITE_DATE: i128 = i32::MAX as i128 * NANOS_PER_DAY;
+/// That of a timestamp with microseconds.
+pub const INFINITE_MICROS: i128 = i64::MAX as i128 * NANOS_PER_MICRO;
+/// That of a timestamp with nanoseconds.
+pub const INFINITE_NANOS: i128 = i64::MAX as i128;
 /// The infinity of computed times, which may lie beyond those that their type can store.
-pub(super) const INFINITY: i128 = 1 << 120;
+pub const INFINITY: i128 = 1 << 120;
 
 /// The calendar repeats itself after this many years, or days.
 const YEARS_PER_CYCLE: i128 = 400;
@@ -20,8 +25,10 @@ const DAYS_PER_CYCLE: i128 = 146_097;
 
 /// A function of instants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum CalendarStep {
+pub enum CalendarStep {
+    /// To the start of its unit.
     Truncate(TimeUnit),
+    /// Later by an interval.
     Add(Interval),
     /// To the nearest microsecond, and a half away from 1970.
     Round,
@@ -63,7 +70,8 @@ impl CalendarStep {
 /// A unit of `date_trunc`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, strum::EnumString)]
 #[strum(ascii_case_insensitive)]
-pub(super) enum TimeUnit {
+#[expect(missing_docs, reason = "each is the unit of that name")]
+pub enum TimeUnit {
     Microsecond,
     Millisecond,
     Second,
@@ -139,12 +147,15 @@ impl TimeUnit {
 
 /// SQL's `INTERVAL`. In UTC every day is equally long, but months are not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Interval {
+pub struct Interval {
+    /// They are added first.
     pub months: i32,
+    /// The days and all shorter units.
     pub nanos: i128,
 }
 
 impl Interval {
+    /// As far in the other direction.
     pub fn negated(self) -> Self {
         Self { months: self.months.saturating_neg(), nanos: self.nanos.saturating_neg() }
     }
@@ -163,13 +174,17 @@ impl Interval {
 }
 
 /// A date of any year. A table can hold some that Chrono cannot, so Chrono sees only one cycle.
-pub(super) struct Day {
+pub struct Day {
+    /// Year 0 is 1 BC.
     pub year: i128,
+    /// From 1.
     pub month: u32,
+    /// From 1.
     pub day: u32,
 }
 
 impl Day {
+    /// The day in UTC in which `instant` lies.
     pub fn of(instant: i128) -> Self {
         let days = instant.div_euclid(NANOS_PER_DAY);
         let alike = DateTime::UNIX_EPOCH + TimeDelta::days(days.rem_euclid(DAYS_PER_CYCLE) as i64);

@@ -4,7 +4,7 @@ use iceberg::spec::{NestedFieldRef, Schema, Type};
 use itertools::Itertools;
 
 use super::nesting::{column_path, column_type, fields_in};
-use super::{FilterError, excerpt};
+use super::refusal::{FilterError, excerpt, go_on};
 
 /// How many names a message lists.
 const LISTED_COLUMNS: usize = 12;
@@ -83,11 +83,8 @@ pub fn leaves(schema: &Schema, field: i32) -> Vec<i32> {
     if leaves.is_empty() { vec![field] } else { leaves }
 }
 
-pub(super) fn check_indexed(
-    schema: &Schema,
-    field: i32,
-    indexed: &[i32],
-) -> Result<(), FilterError> {
+/// Checks that `field` is among the `indexed` filter columns.
+pub fn check_indexed(schema: &Schema, field: i32, indexed: &[i32]) -> Result<(), FilterError> {
     check_indexable(schema, field)?;
     if indexed.contains(&field) {
         return Ok(());
@@ -103,8 +100,9 @@ pub(super) fn check_indexed(
     )))
 }
 
-pub(super) fn resolve_path(path: &[String], schema: &Schema) -> Result<i32, FilterError> {
-    super::go_on()?;
+/// Like [`resolve_column`], for a name that has been split at its dots.
+pub fn resolve_path(path: &[String], schema: &Schema) -> Result<i32, FilterError> {
+    go_on()?;
     check_length(path.iter().map(String::len).sum())?;
     let fields = schema.as_struct().fields();
     let same_folded = |a: &str, b: &str| a.to_lowercase() == b.to_lowercase();
@@ -200,11 +198,13 @@ fn listed(schema: &Schema, fields: &[i32]) -> String {
     }
 }
 
-pub(super) fn name_of(schema: &Schema, field: i32) -> String {
+/// The dotted name of `field`.
+pub fn name_of(schema: &Schema, field: i32) -> String {
     column_path(schema, field).unwrap_or_default().join(".")
 }
 
-pub(super) fn type_of(schema: &Schema, field: i32) -> Result<Type, FilterError> {
+/// The type of a row's value of `field`.
+pub fn type_of(schema: &Schema, field: i32) -> Result<Type, FilterError> {
     let found = column_type(schema, field);
     found.ok_or_else(|| FilterError(format!("the schema has no field with id {field}")))
 }

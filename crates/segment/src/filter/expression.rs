@@ -16,35 +16,47 @@ use super::ranges::KeyRanges;
 /// A filter column, with the functions that are applied to it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Expression {
-    pub(super) field: i32,
+    /// The field id of its column.
+    pub field: i32,
     /// Innermost first.
-    pub(super) functions: Vec<Function>,
+    pub functions: Vec<Function>,
 }
 
 /// A function from a key to a key.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Function {
+pub enum Function {
     /// The value of a map's entry, whose stored keys start with `prefix`.
     Entry {
+        /// The map's key, encoded.
         prefix: Box<[u8]>,
+        /// Whether the map's values have numbers as their keys.
         is_number: bool,
     },
+    /// `lower(text)`.
     Lower,
+    /// `upper(text)`.
     Upper,
+    /// What is left after a division by this.
     Remainder(i128),
-    /// A function of a date or a timestamp, whose infinity lies at `infinity`.
+    /// A function of a date or a timestamp.
     Time {
+        /// The function.
         step: CalendarStep,
+        /// The key of its argument's infinity.
         infinity: i128,
     },
-    /// Casts an integer or a decimal of this `scale` to a double, or to a float if it `is_single`.
+    /// Casts an integer or a decimal to a double or a float.
     Float {
+        /// How many digits follow the point.
         scale: u32,
+        /// Whether the result is a float.
         is_single: bool,
     },
-    /// `floor(value / divisor)` in doubles, or in floats if it `is_single`. The divisor is given as a key.
+    /// `floor(value / divisor)` in doubles or in floats.
     Bucket {
+        /// The key of the divisor.
         divisor: i128,
+        /// Whether it divides floats.
         is_single: bool,
     },
 }
@@ -76,7 +88,8 @@ impl Expression {
         })
     }
 
-    pub(super) fn is_computed_time(&self) -> bool {
+    /// Whether its values are dates or times that a function has given.
+    pub fn is_computed_time(&self) -> bool {
         matches!(self.functions.last(), Some(Function::Time { .. }))
     }
 
@@ -100,10 +113,12 @@ impl Expression {
 }
 
 impl Function {
+    /// A map's value for `key`.
     pub fn entry(key: &Key, is_number: bool) -> Self {
         Self::Entry { prefix: to_bytes(key).into(), is_number }
     }
 
+    /// Its value for `key`.
     pub fn apply(&self, key: KeyRef<'_>) -> Key {
         match (self, key) {
             (Self::Entry { prefix, is_number }, Key::Bytes(bytes)) => {
@@ -176,7 +191,7 @@ fn map_letters(text: &[u8], map: impl Fn(char) -> char) -> Key {
 }
 
 /// DuckDB maps each letter to one letter, whatever stands around it.
-pub(super) fn lower(letter: char) -> char {
+pub fn lower(letter: char) -> char {
     letter.to_lowercase().next().unwrap_or(letter)
 }
 
@@ -192,13 +207,13 @@ fn upper(letter: char) -> char {
 
 /// A test that each distinct key of a column has to be put to.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct KeyTest {
+pub struct KeyTest {
     pub expression: Expression,
     pub test: ValueTest,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum ValueTest {
+pub enum ValueTest {
     Within(KeyRanges),
     Matches(Pattern),
     Listed(NamedList),

@@ -21,13 +21,14 @@ pub enum Key<B = Box<[u8]>> {
 }
 
 /// A key whose bytes lie elsewhere.
-pub(super) type KeyRef<'a> = Key<&'a [u8]>;
+pub type KeyRef<'a> = Key<&'a [u8]>;
 
 impl Key {
     /// Is below every value.
     pub(super) const LEAST: Self = Self::Number(i128::MIN);
 
-    pub(super) fn as_ref(&self) -> KeyRef<'_> {
+    /// The same key, which borrows these bytes.
+    pub fn as_ref(&self) -> KeyRef<'_> {
         match self {
             Self::Number(number) => Key::Number(*number),
             Self::Bytes(bytes) => Key::Bytes(bytes),
@@ -43,7 +44,7 @@ impl Key {
     }
 
     /// The least key above this one.
-    pub(super) fn successor(&self) -> Self {
+    pub fn successor(&self) -> Self {
         match self {
             Self::Number(number) => Self::Number(number.saturating_add(1)),
             Self::Bytes(bytes) => Self::Bytes([bytes, &[0][..]].concat().into()),
@@ -51,7 +52,7 @@ impl Key {
     }
 
     /// The least key above all that start with `prefix`, if there is one.
-    pub(super) fn after_prefix(prefix: &[u8]) -> Option<Self> {
+    pub fn after_prefix(prefix: &[u8]) -> Option<Self> {
         let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;
         Some(Self::Bytes([&prefix[..last], &[prefix[last] + 1]].concat().into()))
     }
@@ -99,7 +100,7 @@ impl<'a> KeyRef<'a> {
 
 /// The rank of `value` among all doubles. As in DuckDB, both zeros are equal, and so are all NaNs,
 /// which are above infinity.
-pub(super) fn float_rank(value: f64) -> i64 {
+pub fn float_rank(value: f64) -> i64 {
     const NAN_RANK: i64 = 0x7FF8 << 48;
     match value.abs().to_bits() as i64 {
         _ if value.is_nan() => NAN_RANK,
@@ -110,7 +111,7 @@ pub(super) fn float_rank(value: f64) -> i64 {
 
 /// The inverse of [`float_rank`].
 #[inline]
-pub(super) fn float_of_rank(rank: i128) -> f64 {
+pub fn float_of_rank(rank: i128) -> f64 {
     let rank = rank as i64;
     f64::from_bits(rank.unsigned_abs() | rank as u64 & 1 << 63)
 }

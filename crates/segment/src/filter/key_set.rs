@@ -29,6 +29,7 @@ impl Hash for KeySet<'_> {
 }
 
 impl KeyRanges {
+    /// The same keys, as a part is searched for them.
     pub fn as_set(&self) -> KeySet<'_> {
         KeySet(KeySetForm::Ranges(self))
     }

@@ -1,8 +1,7 @@
-//! SQL filters, and the index of one column that answers them.
+//! Filters, and the index of one column that answers them.
 //!
-//! [`Predicate::parse`] binds a `WHERE` expression to a schema. That settles all of SQL's types and
-//! three-valued logic, and leaves ranges of [`Key`]s joined by plain set algebra. A [`FilterPart`]
-//! lists a column's keys in order, each with its rows, and finds the rows of any ranges in one wave.
+//! A [`Predicate`] is ranges of [`Key`]s joined by plain set algebra. A [`FilterPart`] lists a column's
+//! keys in order, each with its rows, and finds the rows of any ranges in one wave.
 
 mod alike;
 mod bin;
@@ -34,9 +33,9 @@ mod pick;
 mod predicate;
 mod ranges;
 mod real_reach;
+mod refusal;
 mod selected;
 mod slices;
-mod sql;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -57,36 +56,26 @@ pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
 pub use predicate::Predicate;
+pub use refusal::FilterError;
 pub use selected::Selected;
-pub use sql::{
-    BoundSubquery, Context, Now, Subquery, SubqueryResult, check_syntax, parsing_bytes,
-    tables_of_subqueries,
-};
 pub use totals::{Aggregate, Figure, Grouping, Total, Totals};
 pub use values::KeyColumn;
 
-/// Why a filter or a column's name is refused. The message names the part and the remedy.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct FilterError(pub String);
-
-impl FilterError {
-    fn stopped(cause: lakepin_blocks::Error) -> Self {
-        Self(cause.to_string())
-    }
-}
-
-/// Counts one part of a filter as work. It fails once nobody waits for the filter any longer.
-fn go_on() -> Result<(), FilterError> {
-    lakepin_blocks::go_on(lakepin_blocks::ITEM_STEPS).map_err(FilterError::stopped)
-}
-
-/// The start of what a user wrote, short enough for a message.
-fn excerpt(text: impl std::fmt::Display) -> String {
-    const MAX_CHARS: usize = 120;
-    let text = text.to_string();
-    match text.char_indices().nth(MAX_CHARS) {
-        Some((cut, _)) => format!("{}…", &text[..cut]),
-        None => text,
-    }
+/// The parts of which the SQL binder makes predicates, expressions and groupings.
+pub mod bound {
+    pub use super::calendar::{
+        CalendarStep, Day, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY, Interval,
+        NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND, TimeUnit,
+    };
+    pub use super::columns::{check_indexed, name_of, resolve_path, type_of};
+    pub use super::expression::{Function, lower};
+    pub use super::key::{float_of_rank, float_rank};
+    pub use super::nesting::{fields_in, up_to_list};
+    pub use super::number::{Exact, MAX_DIGITS, digits_cast_to, rounded_digits};
+    pub use super::pattern::{Pattern, PatternPiece};
+    pub use super::predicate::{Condition, Join};
+    pub use super::ranges::{KeyRange, KeyRanges};
+    pub use super::refusal::{excerpt, go_on};
+    pub use super::selected::Conversion;
+    pub use super::totals::{AggregateForm, Fold, Measure};
 }

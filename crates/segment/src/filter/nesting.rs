@@ -61,7 +61,7 @@ pub fn column_path(schema: &Schema, field: i32) -> Option<Vec<&str>> {
 }
 
 /// The fields of a struct, or of the structs in a list.
-pub(super) fn fields_in(kind: &Type) -> &[NestedFieldRef] {
+pub fn fields_in(kind: &Type) -> &[NestedFieldRef] {
     match kind {
         Type::Struct(inner) => inner.fields(),
         Type::List(list) if let Type::Struct(inner) = &*list.element_field.field_type => {
@@ -72,7 +72,7 @@ pub(super) fn fields_in(kind: &Type) -> &[NestedFieldRef] {
 }
 
 /// The path to `field`, as far as its first list.
-pub(super) fn up_to_list(schema: &Schema, field: i32) -> Vec<&NestedFieldRef> {
+pub fn up_to_list(schema: &Schema, field: i32) -> Vec<&NestedFieldRef> {
     let path = path_to(schema.as_struct().fields(), field).into_iter().flatten();
     path.take_while_inclusive(|field| !matches!(*field.field_type, Type::List(_))).collect()
 }

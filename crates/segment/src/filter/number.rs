@@ -3,14 +3,17 @@
 use std::ops::Range;
 use std::str::FromStr;
 
-pub(super) const MAX_DIGITS: usize = 38;
+/// The most that a decimal has.
+pub const MAX_DIGITS: usize = 38;
 /// The digits of every value lie strictly between this and its negative.
 const BEYOND: i128 = 10i128.pow(MAX_DIGITS as u32);
 
 /// The number `digits` / 10^`scale`.
 #[derive(Clone, Copy)]
-pub(super) struct Exact {
+pub struct Exact {
+    /// With its sign.
     pub digits: i128,
+    /// How many of the digits follow the point.
     pub scale: u32,
 }
 
@@ -57,7 +60,7 @@ impl Exact {
 }
 
 /// The digits at `scale` of the number in `text`, with halves rounded away from zero.
-pub(super) fn rounded_digits(text: &str, scale: u32) -> Option<i128> {
+pub fn rounded_digits(text: &str, scale: u32) -> Option<i128> {
     let sign = if text.starts_with('-') { -1 } else { 1 };
     let text = text.strip_prefix(['-', '+']).unwrap_or(text);
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
@@ -76,7 +79,7 @@ pub(super) fn rounded_digits(text: &str, scale: u32) -> Option<i128> {
 }
 
 /// The digits at `scale` of the values that `cast` rounds to `target`.
-pub(super) fn digits_cast_to(target: f64, scale: u32, cast: impl Fn(Exact) -> f64) -> Range<i128> {
+pub fn digits_cast_to(target: f64, scale: u32, cast: impl Fn(Exact) -> f64) -> Range<i128> {
     let scaled = if target.is_nan() { f64::INFINITY } else { target * 10f64.powi(scale as i32) };
     let guess = (scaled as i128).clamp(-BEYOND, BEYOND);
     // Wider than any rounding, even to 32 bits.

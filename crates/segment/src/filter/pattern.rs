@@ -8,15 +8,20 @@ use serde::{Deserialize, Serialize};
 /// About what it takes to try a stretch at one place.
 const TRY_STEPS: usize = 64;
 
+/// A piece of a `LIKE` pattern.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum PatternPiece {
+pub enum PatternPiece {
+    /// This character.
     Char(char),
+    /// `_`.
     AnyChar,
+    /// `%`.
     AnyText,
 }
 
+/// A compiled `LIKE` pattern.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Pattern {
+pub struct Pattern {
     first: FixedPart,
     /// What follows each `%`.
     later: Vec<FixedPart>,
@@ -27,6 +32,7 @@ pub(super) struct Pattern {
 struct FixedPart(Vec<(usize, String)>);
 
 impl Pattern {
+    /// Matches the texts that consist of just these `pieces`.
     pub fn new(pieces: &[PatternPiece]) -> Self {
         // `%_` means `_%`, and in that order no character is passed over twice.
         let mut pieces = pieces.to_vec();

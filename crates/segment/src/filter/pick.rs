@@ -1,9 +1,8 @@
 //! How a query names an example row.
 
-use iceberg::spec::Schema;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, FilterError, Predicate, sql};
+use super::Predicate;
 use crate::Address;
 
 /// What should pick exactly one row.
@@ -16,20 +15,6 @@ pub enum Pick {
 }
 
 impl Pick {
-    /// Binds a filter, or else `_file = '…' AND _position = 17`.
-    pub fn parse(
-        sql: &str,
-        schema: &Schema,
-        indexed: &[i32],
-        context: &Context,
-    ) -> Result<Self, FilterError> {
-        let condition = sql::condition(sql, schema, indexed, context, sql::Purpose::Picking);
-        match condition.and_then(Predicate::within_limit) {
-            Ok(filter) => Ok(Self::Filter(filter)),
-            Err(refusal) => sql::address(sql, schema).map(Self::Row).ok_or(refusal),
-        }
-    }
-
     /// Its filter, if it is one.
     pub fn filter(&self) -> Option<&Predicate> {
         match self {

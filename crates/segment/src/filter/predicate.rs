@@ -18,10 +18,11 @@ const MAX_TESTS: usize = 20_000;
 
 /// Says which rows a filter lets through, by field id and key.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Predicate(pub(super) Condition);
+pub struct Predicate(pub Condition);
 
 impl Predicate {
-    pub(super) fn within_limit(condition: Condition) -> Result<Self, FilterError> {
+    /// Refuses a `condition` that makes too many tests.
+    pub fn within_limit(condition: Condition) -> Result<Self, FilterError> {
         let predicate = Self(condition);
         let tests = predicate.0.tests();
         if tests > MAX_TESTS {
@@ -48,11 +49,16 @@ impl Predicate {
 
 /// Holds or does not hold for each row: there is no third value.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Condition {
+pub enum Condition {
+    /// The same for every row.
     Constant(bool),
+    /// The field is null.
     Null(i32),
+    /// A key is within the ranges.
     Within(Within),
+    /// The opposite.
     Not(#[serde(deserialize_with = "nested")] Box<Condition>),
+    /// All or any of the operands hold.
     Joined(Join, #[serde(deserialize_with = "nested")] Vec<Condition>),
     /// A key is within the ranges, and passes the test too.
     Scanned(Within, KeyTest),
@@ -60,9 +66,12 @@ pub(super) enum Condition {
     Listed(i32, NamedList),
 }
 
+/// How conditions are joined.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Join {
+pub enum Join {
+    /// Each must hold.
     All,
+    /// One must hold.
     Any,
 }
 
@@ -75,7 +84,7 @@ impl Join {
 
 /// The field's value, or an element of its list, is among `keys`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Within {
+pub struct Within {
     pub field: i32,
     list: bool,
     pub keys: KeyRanges,
@@ -90,6 +99,7 @@ impl Hash for Within {
 }
 
 impl Condition {
+    /// The value of `field`, or an element if it is a `list`, is among `keys`.
     pub fn within(field: i32, list: bool, keys: KeyRanges) -> Self {
         if keys.is_empty() {
             return Self::Constant(false);
@@ -169,14 +179,16 @@ impl Condition {
 }
 
 impl Expression {
-    pub(super) fn is_null(&self) -> Condition {
+    /// Its value is null.
+    pub fn is_null(&self) -> Condition {
         match self.is_of_map() {
             true => self.column_within(self.domain()).is(false),
             false => Condition::Null(self.field),
         }
     }
 
-    pub(super) fn within(&self, values: KeyRanges) -> Condition {
+    /// Its value is among `values`.
+    pub fn within(&self, values: KeyRanges) -> Condition {
         if self.functions.is_empty() {
             return self.column_within(values);
         }
@@ -187,7 +199,7 @@ impl Expression {
     }
 
     /// Its value is in `list`.
-    pub(super) fn listed(&self, list: NamedList) -> Condition {
+    pub fn listed(&self, list: NamedList) -> Condition {
         match self.functions.is_empty() {
             _ if list.name.pages == 0 => Condition::Constant(false),
             true => Condition::Listed(self.field, list),
@@ -196,7 +208,7 @@ impl Expression {
     }
 
     /// Its value matches `pattern`, which only values among `possible` do.
-    pub(super) fn matches(&self, possible: &KeyRanges, pattern: Pattern) -> Condition {
+    pub fn matches(&self, possible: &KeyRanges, pattern: Pattern) -> Condition {
         let keys = self.preimage(possible).unwrap_or_else(|| self.domain());
         self.scanned(keys, ValueTest::Matches(pattern))
     }

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use super::key::{Key, KeyRef};
 
 /// The keys from the first up to, but not including, the second. Without one they never end.
-pub(super) type KeyRange = (Key, Option<Key>);
+pub type KeyRange = (Key, Option<Key>);
 
 /// A set of keys.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct KeyRanges {
+pub struct KeyRanges {
     /// Ascending keys at which the set starts, stops, starts again and so on.
     edges: Vec<Key>,
 }
@@ -36,6 +36,7 @@ impl KeyRanges {
         Self { edges }
     }
 
+    /// Every key.
     pub fn all() -> Self {
         Self { edges: vec![Key::LEAST] }
     }
@@ -46,16 +47,19 @@ impl KeyRanges {
         Self::new(self.edges.chunks(2).map(range))
     }
 
+    /// The keys in any of `sets`.
     pub fn union(sets: impl IntoIterator<Item = Self>) -> Self {
         Self::new(sets.into_iter().flat_map(|set| {
             set.edges.into_iter().batching(|edges| Some((edges.next()?, edges.next())))
         }))
     }
 
+    /// The keys in all of `sets`.
     pub fn intersection(sets: impl IntoIterator<Item = Self>) -> Self {
         Self::union(sets.into_iter().map(Self::complement)).complement()
     }
 
+    /// All other keys.
     pub fn complement(mut self) -> Self {
         if self.edges.first() == Some(&Key::LEAST) {
             self.edges.remove(0);
@@ -65,6 +69,7 @@ impl KeyRanges {
         self
     }
 
+    /// Whether it holds no key.
     pub fn is_empty(&self) -> bool {
         self.edges.is_empty()
     }

@@ -14,21 +14,29 @@ use crate::{RowBits, RowSet};
 /// An expression whose values become keys of what they are compared with.
 #[derive(Debug, Clone, Hash, Serialize, Deserialize)]
 pub struct Selected {
-    pub(super) expression: Expression,
-    pub(super) conversion: Conversion,
+    /// What is selected.
+    pub expression: Expression,
+    /// How its values become keys.
+    pub conversion: Conversion,
 }
 
+/// How a key of one type becomes the equal key of another.
 #[derive(Debug, Clone, Copy, Hash, Serialize, Deserialize)]
-pub(super) enum Conversion {
+pub enum Conversion {
+    /// Both have the same keys.
     None,
     /// Between the scales of integers and decimals.
     Scale {
+        /// The selected value's scale.
         from: u32,
+        /// The compared value's scale.
         to: u32,
     },
     /// Between types of times, whose infinities differ.
     Infinity {
+        /// The selected value's infinity.
         from: i128,
+        /// The compared value's infinity.
         to: i128,
     },
 }

@@ -10,11 +10,17 @@ use fastrand::Rng;
 use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{
-    Error, ObjectId, ObjectWriter, Reads, Result, UnboundedCache, run_in_memory, to_bytes,
+    Error, ObjectId, ObjectWriter, Reads, Result, UnboundedCache, from_bytes, run_in_memory,
+    to_bytes,
 };
 
 use super::*;
 use crate::{Numbering, RowSet};
+
+/// The binder links another build of this crate, so what it has bound comes over as from another node.
+fn sent<T: serde::de::DeserializeOwned>(bound: &impl serde::Serialize) -> T {
+    from_bytes(&to_bytes(bound)).unwrap()
+}
 
 /// One column, `c`, of a segment.
 struct Indexed {
@@ -43,7 +49,7 @@ impl Indexed {
     fn parse(&self, sql: &str) -> Predicate {
         let field = NestedField::optional(1, "c", self.column.clone());
         let schema = Schema::builder().with_fields([field.into()]).build().unwrap();
-        Predicate::parse(sql, &schema, &[1]).unwrap()
+        sent(&lakepin_sql::predicate(sql, &schema, &[1]).unwrap())
     }
 
     fn evaluate(&self, reads: &Reads, sql: &str) -> Result<RowSet> {
@@ -230,8 +236,9 @@ fn functions_of_a_large_column_equal_a_scan() {
     let (groups, _) = episodes.cold(|reads| episodes.part.column(reads, episodes.object));
     let field = NestedField::optional(1, "c", PrimitiveType::Timestamptz.into());
     let schema = Schema::builder().with_fields([field.into()]).build().unwrap();
-    let now = Context::at(Default::default());
-    let (hour, _) = Expression::parse("date_trunc('hour', c)", &schema, &[1], &now).unwrap();
+    let now = lakepin_sql::Context::at(Default::default());
+    let (hour, _) = lakepin_sql::expression("date_trunc('hour', c)", &schema, &[1], &now).unwrap();
+    let hour: Expression = sent(&hour);
     for hours in [1, 3, 500] {
         let time = |_| (rng.u8(..) > 9).then(|| rng.i64(-hours..hours * MICROS_PER_HOUR));
         let times = (0..ROWS).map(time).collect_vec();

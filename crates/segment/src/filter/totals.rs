@@ -21,21 +21,32 @@ pub struct Grouping {
     pub(super) measures: Vec<Measure>,
 }
 
+/// Something that is worked out for each group.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(super) enum Measure {
+pub enum Measure {
     /// The rows that pass.
     Count(Predicate),
     /// Of the values that are numbers or times.
     Numbers(Fold, Expression),
     /// The least of the values that are bytes, or else the greatest.
-    Bytes { is_least: bool, of: Expression },
+    Bytes {
+        /// Whether it is the least.
+        is_least: bool,
+        /// What has those values.
+        of: Expression,
+    },
 }
 
+/// How the numbers of many rows become one.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Fold {
+pub enum Fold {
+    /// Their exact sum.
     Sum,
+    /// Their sum as doubles.
     SumOfFloats,
+    /// The least.
     Least,
+    /// The greatest.
     Greatest,
 }
 
@@ -70,16 +81,31 @@ pub struct Totals {
 #[derive(Debug, Clone)]
 pub struct Aggregate {
     /// The place of its measure.
-    pub(super) measure: usize,
-    pub(super) form: AggregateForm,
+    pub measure: usize,
+    /// What is done with that.
+    pub form: AggregateForm,
 }
 
-/// `known` is the place of the measure that counts the values, and without any the aggregate is null.
+/// The kinds of aggregates. A sum or a mean of no values is null.
 #[derive(Debug, Clone)]
-pub(super) enum AggregateForm {
+pub enum AggregateForm {
+    /// The measure itself.
     Count,
-    Sum { known: usize, decimal_scale: Option<u32> },
-    Mean { known: usize, scale: u32 },
+    /// The sum of the values.
+    Sum {
+        /// The place of the measure that counts the values.
+        known: usize,
+        /// Their scale, if they are decimals.
+        decimal_scale: Option<u32>,
+    },
+    /// Their mean.
+    Mean {
+        /// The place of the measure that counts the values.
+        known: usize,
+        /// How many of their digits follow the point.
+        scale: u32,
+    },
+    /// The least or the greatest value, which has this type.
     Extreme(Type),
 }
 
@@ -105,7 +131,7 @@ impl Grouping {
     }
 
     /// The place of `measure`, which it adds unless it has it.
-    pub(super) fn place_of(&mut self, measure: Measure) -> usize {
+    pub fn place_of(&mut self, measure: Measure) -> usize {
         self.measures.iter().position(|it| *it == measure).unwrap_or_else(|| {
             self.measures.push(measure);
             self.measures.len() - 1
@@ -114,6 +140,7 @@ impl Grouping {
 }
 
 impl Measure {
+    /// Its total of no rows.
     pub fn zero(&self) -> Total {
         match self {
             Self::Count(_) | Self::Numbers(Fold::Sum, _) => Total::Sum(Some(0)),

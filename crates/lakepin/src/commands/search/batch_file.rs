@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use itertools::Itertools;
 use lakepin_lake::TableName;
 use lakepin_query::api::{SearchRequest, VectorSearch};
-use lakepin_segment::filter::check_syntax;
+use lakepin_sql::check_syntax;
 
 use super::csv_rows::{self, CsvCell, CsvRow};
 use super::query::QueryArgs;

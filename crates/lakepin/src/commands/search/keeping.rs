@@ -9,7 +9,7 @@ use lakepin_query::api::{
     AnswerBody, ErrorCode, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots,
     SnapshotChoice, SnapshotId, SnapshotName, sides_to_repeat,
 };
-use lakepin_segment::filter::tables_of_subqueries;
+use lakepin_sql::tables_of_subqueries;
 
 use super::{ApiClient, summary};
 use crate::exit;

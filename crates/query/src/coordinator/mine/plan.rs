@@ -82,7 +82,7 @@ impl WindowPlan {
         let (by, order) = (scalar("window.by", by)?, scalar("window.order", order)?);
         let kind =
             column_type(schema, order).ok_or_else(|| bad("window.order", "it has no type"))?;
-        let reach = ValueReach::parse(around, &kind).map_err(|cause| bad("window", cause))?;
+        let reach = lakepin_sql::reach(around, &kind).map_err(|cause| bad("window", cause))?;
         Ok(Self { by, order, reach })
     }
 }

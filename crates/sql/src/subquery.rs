@@ -1,18 +1,17 @@
 //! Binds a subquery, and the test of a column against its result.
 
 use iceberg::spec::Schema;
+use lakepin_segment::filter::bound::{Condition, Conversion, Join};
+use lakepin_segment::filter::{FilterError, Predicate, Selected};
 use sqlparser::ast::Expr;
 
-use super::binder::{Binder, Bound, Purpose};
-use super::context::{BoundSubquery, Compared, Context, Subquery};
-use super::digits::Digits;
-use super::literal::ComparedType;
-use super::operand::{FilterColumn, Operand};
-use super::select::{self, FORM, Select};
-use super::{parsed, tokenize, unsupported};
-use crate::filter::FilterError;
-use crate::filter::predicate::{Condition, Join, Predicate};
-use crate::filter::selected::{Conversion, Selected};
+use crate::binder::{Binder, Bound, Purpose};
+use crate::context::{BoundSubquery, Compared, Context, Subquery};
+use crate::digits::Digits;
+use crate::literal::ComparedType;
+use crate::operand::{FilterColumn, Operand};
+use crate::select::{self, FORM, Select};
+use crate::{parsed, tokenize, unsupported};
 
 impl Subquery {
     /// The name of its table, as it was written.

@@ -14,7 +14,7 @@ const MARK: &str = "…";
 
 /// Runs of plain numbers and strings, each of which a placeholder stands for.
 #[derive(Default)]
-pub(super) struct LongLists(Vec<Vec<Value>>);
+pub(crate) struct LongLists(Vec<Vec<Value>>);
 
 impl LongLists {
     /// The tokens of `sql`, without spaces and comments, and the lists that they leave out.
@@ -116,8 +116,8 @@ mod tests {
     use iceberg::spec::{NestedField, PrimitiveType, Schema};
     use itertools::Itertools;
 
-    use super::super::{Context, condition};
     use super::*;
+    use crate::{Context, Purpose, condition};
 
     #[test]
     fn pieces_give_the_tokens_places_and_errors_of_the_whole() {
@@ -158,7 +158,7 @@ mod tests {
                         &schema,
                         &[1],
                         &Context::at(Default::default()),
-                        crate::filter::sql::Purpose::Matching
+                        Purpose::Matching
                     )
                     .unwrap()
                 )

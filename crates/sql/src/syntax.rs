@@ -4,17 +4,17 @@ use sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
 };
 
-use super::comparison::Comparison;
+use crate::comparison::Comparison;
 
 /// `expr` without its parentheses.
-pub(super) fn bare(mut expr: &Expr) -> &Expr {
+pub(crate) fn bare(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
         expr = inner;
     }
     expr
 }
 
-pub(super) fn path_of(expr: &Expr) -> Option<Vec<String>> {
+pub(crate) fn path_of(expr: &Expr) -> Option<Vec<String>> {
     match bare(expr) {
         Expr::Identifier(name) => Some(vec![name.value.clone()]),
         Expr::CompoundIdentifier(path) => {
@@ -25,7 +25,7 @@ pub(super) fn path_of(expr: &Expr) -> Option<Vec<String>> {
 }
 
 /// Whether `expr` is a test or joins tests, as opposed to a value.
-pub(super) fn is_condition(expr: &Expr) -> bool {
+pub(crate) fn is_condition(expr: &Expr) -> bool {
     match bare(expr) {
         Expr::Function(function) => ListTest::of(function).is_some(),
         Expr::BinaryOp { op, .. } => {
@@ -42,7 +42,7 @@ pub(super) fn is_condition(expr: &Expr) -> bool {
 
 /// What a list must hold.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum ListTest {
+pub(crate) enum ListTest {
     One,
     Any,
     All,
@@ -62,7 +62,7 @@ impl ListTest {
 }
 
 /// The arguments of a call that has nothing else.
-pub(super) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
+pub(crate) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
     let arguments = any_arguments(function)?.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,
@@ -71,7 +71,7 @@ pub(super) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
 }
 
 /// The same, also if they have names or are `*`.
-pub(super) fn any_arguments(function: &Function) -> Option<&[FunctionArg]> {
+pub(crate) fn any_arguments(function: &Function) -> Option<&[FunctionArg]> {
     let list = match &function.args {
         FunctionArguments::None => return Some(&[]),
         FunctionArguments::List(list) => list,

@@ -4,22 +4,22 @@
 //! holds its text instead, which is read once the schema of its table is known.
 
 use iceberg::spec::Schema;
+use lakepin_segment::filter::FilterError;
+use lakepin_segment::filter::bound::{excerpt, resolve_path};
 use sqlparser::ast::{Expr, Value};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
-use super::is_keyword;
-use crate::filter::columns::resolve_path;
-use crate::filter::{FilterError, excerpt};
+use crate::is_keyword;
 
 /// In one filter, with those that lie within others.
 const MAX_SUBQUERIES: usize = 16;
 const START: &str = "select";
-pub(super) const FORM: &str =
+pub(crate) const FORM: &str =
     "write column IN (SELECT column FROM namespace.table WHERE …), or list the values";
 
 /// Replaces the `tokens` of each subquery of `sql` by a placeholder that has its text for a name.
-pub(super) fn fold(tokens: &mut Vec<TokenWithSpan>, sql: &str) -> Result<(), FilterError> {
+pub(crate) fn fold(tokens: &mut Vec<TokenWithSpan>, sql: &str) -> Result<(), FilterError> {
     let is_select = |token: &TokenWithSpan| is_keyword(token, &[Keyword::SELECT]);
     let opens = |it: &[TokenWithSpan]| {
         it[1] == Token::LParen && is_keyword(&it[0], &[Keyword::IN]) && is_select(&it[2])
@@ -44,12 +44,12 @@ pub(super) fn fold(tokens: &mut Vec<TokenWithSpan>, sql: &str) -> Result<(), Fil
 }
 
 /// The text of the subquery that `token` stands for. No filter can spell such a placeholder.
-pub(super) fn text_of(token: &Token) -> Option<&str> {
+pub(crate) fn text_of(token: &Token) -> Option<&str> {
     if let Token::Placeholder(name) = token { as_subquery(name) } else { None }
 }
 
 /// The same for the parsed `list` after `IN`.
-pub(super) fn text_in(list: &[Expr]) -> Option<&str> {
+pub(crate) fn text_in(list: &[Expr]) -> Option<&str> {
     let [Expr::Value(value)] = list else { return None };
     if let Value::Placeholder(name) = &value.value { as_subquery(name) } else { None }
 }
@@ -78,7 +78,7 @@ fn offset_of(place: Location, sql: &str) -> usize {
 }
 
 /// The parts of a subquery.
-pub(super) struct Select {
+pub(crate) struct Select {
     pub selected: Vec<TokenWithSpan>,
     /// The parts of the table's name.
     path: Vec<String>,

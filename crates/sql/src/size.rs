@@ -1,6 +1,6 @@
 //! How large a filter is, told before any token is made of it.
 
-use super::FilterError;
+use crate::FilterError;
 
 const MAX_BYTES: usize = 8 << 20;
 /// Spaces, commas and other marks outside strings. They bound the tokens.
@@ -14,7 +14,7 @@ pub fn parsing_bytes(sql: &str) -> usize {
     checked_marks(sql).map_or(0, |marks| BYTES_A_MARK * marks + BYTES_A_BYTE * sql.len())
 }
 
-pub(super) fn checked_marks(sql: &str) -> Result<usize, FilterError> {
+pub(crate) fn checked_marks(sql: &str) -> Result<usize, FilterError> {
     let marks = (sql.len() <= MAX_BYTES).then(|| marks(sql));
     marks.filter(|marks| *marks <= MAX_MARKS).ok_or_else(|| {
         FilterError(format!(

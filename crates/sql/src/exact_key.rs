@@ -1,13 +1,14 @@
 //! Keys that name an example. A filter casts a literal as DuckDB does, which may round or cut it. A key
 //! that lost anything in that way would pick another row.
 
-use super::literal::{ComparedType, Literal};
-use super::temporal;
-use crate::filter::key::float_of_rank;
-use crate::filter::{FilterError, Key, excerpt};
+use lakepin_segment::filter::bound::{excerpt, float_of_rank};
+use lakepin_segment::filter::{FilterError, Key};
+
+use crate::literal::{ComparedType, Literal};
+use crate::temporal;
 
 /// Fails unless `literal` keeps its value when it is compared with a column of `kind`.
-pub(super) fn check(literal: &Literal, kind: ComparedType) -> Result<(), FilterError> {
+pub(crate) fn check(literal: &Literal, kind: ComparedType) -> Result<(), FilterError> {
     let text = match (literal, kind) {
         (Literal::Quoted(text), _) => text.clone(),
         (
@@ -120,7 +121,7 @@ fn is_plain_integer(text: &str) -> bool {
 mod tests {
     use serde_json::json;
 
-    use crate::filter::{Context, Pick, Predicate};
+    use crate::Context;
 
     #[test]
     fn a_key_is_refused_if_its_cast_loses_anything() {
@@ -180,10 +181,10 @@ mod tests {
             for key in exact.iter().chain(lossy) {
                 for sql in [format!("k = {key}"), format!("k IN ({key})")] {
                     assert!(
-                        Predicate::parse_at(&sql, &schema, &[1], &now).is_ok(),
+                        crate::predicate_at(&sql, &schema, &[1], &now).is_ok(),
                         "{kind}: {sql}"
                     );
-                    let pick = Pick::parse(&sql, &schema, &[1], &now);
+                    let pick = crate::pick(&sql, &schema, &[1], &now);
                     assert_eq!(pick.is_ok(), exact.contains(key), "{kind}: {sql}");
                 }
             }

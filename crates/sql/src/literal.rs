@@ -4,18 +4,18 @@ use std::fmt;
 use std::ops::Range;
 
 use iceberg::spec::PrimitiveType;
+use lakepin_segment::filter::Key;
+use lakepin_segment::filter::bound::{
+    Exact, Function, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY, digits_cast_to,
+    float_of_rank, float_rank, rounded_digits,
+};
 use sqlparser::ast::{DataType, TimezoneInfo, Value};
 
-use super::temporal;
-use crate::filter::Key;
-use crate::filter::calendar::{INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY};
-use crate::filter::expression::Function;
-use crate::filter::key::{float_of_rank, float_rank};
-use crate::filter::number::{self, Exact};
+use crate::temporal;
 
 /// A type, as far as comparisons tell types apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum ComparedType {
+pub(crate) enum ComparedType {
     Boolean,
     /// An integer or a decimal.
     Exact {
@@ -35,7 +35,7 @@ pub(super) enum ComparedType {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(super) enum Literal {
+pub(crate) enum Literal {
     Null,
     /// It takes the type of what it is compared with.
     Quoted(String),
@@ -156,7 +156,7 @@ impl ComparedType {
                 "false" | "f" | "no" | "n" | "0" => 0,
                 _ => return None,
             },
-            Self::Exact { scale } => number::rounded_digits(trimmed, scale)?,
+            Self::Exact { scale } => rounded_digits(trimmed, scale)?,
             Self::Float => float_rank(trimmed.parse::<f32>().ok()?.into()).into(),
             Self::Double => float_rank(trimmed.parse().ok()?).into(),
             Self::Date => temporal::date(trimmed)?,
@@ -202,9 +202,7 @@ impl ComparedType {
             None => float_of_rank(number),
         };
         let Range { start, end } = match (self.scale(), kind.scale(), common) {
-            (Some(scale), _, Self::Float | Self::Double) => {
-                number::digits_cast_to(float(), scale, cast)
-            }
+            (Some(scale), _, Self::Float | Self::Double) => digits_cast_to(float(), scale, cast),
             (None, _, Self::Float | Self::Double) => {
                 let rank = i128::from(float_rank(float()));
                 rank..rank + 1

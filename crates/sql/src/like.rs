@@ -1,16 +1,15 @@
 //! `LIKE` and `ILIKE`.
 
+use lakepin_segment::filter::bound::{
+    Condition, Function, Join, KeyRanges, Pattern, PatternPiece, lower,
+};
+use lakepin_segment::filter::{FilterError, Key};
 use sqlparser::ast::Expr;
 
-use super::binder::{Binder, Bound};
-use super::literal::{ComparedType, Literal};
-use super::operand::Subject;
-use super::unsupported;
-use crate::filter::expression::{Function, lower};
-use crate::filter::pattern::{Pattern, PatternPiece};
-use crate::filter::predicate::{Condition, Join};
-use crate::filter::ranges::KeyRanges;
-use crate::filter::{FilterError, Key};
+use crate::binder::{Binder, Bound};
+use crate::literal::{ComparedType, Literal};
+use crate::operand::Subject;
+use crate::unsupported;
 
 /// These bound the time that a filter takes to test one value.
 const MAX_PATTERNS: usize = 200;

@@ -3,21 +3,20 @@
 use std::ops::Range;
 
 use iceberg::spec::{PrimitiveType, Type};
+use lakepin_segment::filter::bound::{
+    CalendarStep, Condition, Function, INFINITY, KeyRanges, excerpt, go_on,
+};
+use lakepin_segment::filter::{Expression, FilterError, Key};
 
-use super::literal::{ComparedType, Literal};
-use crate::filter::calendar::{CalendarStep, INFINITY};
-use crate::filter::expression::{Expression, Function};
-use crate::filter::predicate::Condition;
-use crate::filter::ranges::KeyRanges;
-use crate::filter::{FilterError, Key, excerpt, go_on};
+use crate::literal::{ComparedType, Literal};
 
-pub(super) enum Operand {
+pub(crate) enum Operand {
     Column(FilterColumn),
     Literal(Literal),
 }
 
 /// A filter column, or a function of one.
-pub(super) struct FilterColumn {
+pub(crate) struct FilterColumn {
     pub expression: Expression,
     pub name: String,
     /// The type of the column, of its list's elements or of its map's values.
@@ -28,7 +27,7 @@ pub(super) struct FilterColumn {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum OperandShape {
+pub(crate) enum OperandShape {
     Scalar,
     List,
     Map { key: ComparedType },
@@ -55,7 +54,7 @@ impl FilterColumn {
 }
 
 /// What a comparison tests, once its type is settled.
-pub(super) enum Subject {
+pub(crate) enum Subject {
     Scalar(Expression),
     List(i32),
     Constant(Option<Key>),
@@ -75,7 +74,7 @@ impl Subject {
 
 /// For each literal that is not null, the subject's keys that equal it. An empty range still tells
 /// the lesser keys from the greater.
-pub(super) type EqualRanges = Vec<Option<Range<Key>>>;
+pub(crate) type EqualRanges = Vec<Option<Range<Key>>>;
 
 impl Operand {
     /// Its type. Null and quoted literals have none until they are compared.

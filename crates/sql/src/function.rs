@@ -1,20 +1,20 @@
 //! Functions and arithmetic, on a column or on literals.
 
+use lakepin_segment::filter::bound::{
+    CalendarStep, Function, Interval, NANOS_PER_DAY, TimeUnit, float_of_rank,
+};
+use lakepin_segment::filter::{FilterError, Key};
 use sqlparser::ast::{self, BinaryOperator, DataType, DateTimeField, Expr, Value};
 
-use super::binder::Binder;
-use super::literal::{ComparedType, Literal};
-use super::operand::Operand;
-use super::syntax::{bare, plain_arguments};
-use super::{interval, unsupported};
-use crate::filter::calendar::{CalendarStep, Interval, NANOS_PER_DAY, TimeUnit};
-use crate::filter::expression::Function;
-use crate::filter::key::float_of_rank;
-use crate::filter::{FilterError, Key};
+use crate::binder::Binder;
+use crate::literal::{ComparedType, Literal};
+use crate::operand::Operand;
+use crate::syntax::{bare, plain_arguments};
+use crate::{interval, unsupported};
 
-pub(super) const FUNCTIONS: &str = "the functions are lower, upper, floor, date_trunc, now, today, len, list_contains, \
+pub(crate) const FUNCTIONS: &str = "the functions are lower, upper, floor, date_trunc, now, today, len, list_contains, \
     list_has_any and list_has_all";
-pub(super) const ARITHMETIC: &str =
+pub(crate) const ARITHMETIC: &str =
     "an integer takes % n, and a date or timestamp takes + or - INTERVAL 7 DAY";
 const TIMESTAMP: ComparedType = ComparedType::Timestamp { nanos: false, zoned: false };
 const ZONED: ComparedType = ComparedType::Timestamp { nanos: false, zoned: true };
@@ -155,7 +155,7 @@ impl Binder<'_> {
 }
 
 /// The day of a date or a timestamp.
-pub(super) fn as_date(time: Operand) -> Option<Operand> {
+pub(crate) fn as_date(time: Operand) -> Option<Operand> {
     Some(truncated(time, TimeUnit::Day)?.with_kind(ComparedType::Date))
 }
 

@@ -2,19 +2,19 @@
 
 use iceberg::spec::Type;
 use itertools::Itertools;
+use lakepin_segment::filter::FilterError;
+use lakepin_segment::filter::bound::{
+    Condition, Join, fields_in, name_of, resolve_path, up_to_list,
+};
 use sqlparser::ast::{Expr, Function};
 
-use super::binder::{Binder, Bound, join_for};
-use super::digits::Digits;
-use super::function::FUNCTIONS;
-use super::literal::{ComparedType, Literal};
-use super::operand::{FilterColumn, Operand, OperandShape};
-use super::syntax::{ListTest, bare, path_of, plain_arguments};
-use super::unsupported;
-use crate::filter::FilterError;
-use crate::filter::columns::{name_of, resolve_path};
-use crate::filter::nesting::{fields_in, up_to_list};
-use crate::filter::predicate::{Condition, Join};
+use crate::binder::{Binder, Bound, join_for};
+use crate::digits::Digits;
+use crate::function::FUNCTIONS;
+use crate::literal::{ComparedType, Literal};
+use crate::operand::{FilterColumn, Operand, OperandShape};
+use crate::syntax::{ListTest, bare, path_of, plain_arguments};
+use crate::unsupported;
 
 const ONE_TYPE: &str = "give the list's values one type";
 

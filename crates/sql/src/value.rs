@@ -1,18 +1,18 @@
 //! Binds an expression that stands for a value.
 
+use lakepin_segment::filter::FilterError;
+use lakepin_segment::filter::bound::{excerpt, go_on, resolve_path};
 use sqlparser::ast::{
     BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, TypedString,
     UnaryOperator, Value,
 };
 
-use super::binder::Binder;
-use super::function::{ARITHMETIC, as_date};
-use super::literal::{ComparedType, Literal};
-use super::operand::{FilterColumn, Operand, OperandShape};
-use super::syntax::{bare, is_condition, path_of};
-use super::unsupported;
-use crate::filter::columns::resolve_path;
-use crate::filter::{FilterError, excerpt, go_on};
+use crate::binder::Binder;
+use crate::function::{ARITHMETIC, as_date};
+use crate::literal::{ComparedType, Literal};
+use crate::operand::{FilterColumn, Operand, OperandShape};
+use crate::syntax::{bare, is_condition, path_of};
+use crate::unsupported;
 
 const MAX_FUNCTIONS: usize = 16;
 

@@ -2,15 +2,14 @@
 
 use iceberg::spec::{PrimitiveType, Type};
 use itertools::Itertools;
+use lakepin_segment::filter::bound::{Function, check_indexed, name_of, resolve_path, type_of};
+use lakepin_segment::filter::{Expression, FilterError};
 use sqlparser::ast::{self, AccessExpr, Expr, FunctionArguments, Ident, Subscript};
 
-use super::binder::Binder;
-use super::literal::ComparedType;
-use super::operand::{FilterColumn, Operand, OperandShape};
-use super::syntax::path_of;
-use crate::filter::FilterError;
-use crate::filter::columns::{check_indexed, name_of, resolve_path, type_of};
-use crate::filter::expression::{Expression, Function};
+use crate::binder::Binder;
+use crate::literal::ComparedType;
+use crate::operand::{FilterColumn, Operand, OperandShape};
+use crate::syntax::path_of;
 
 impl Binder<'_> {
     /// A word such as `current_date` is parsed as a call, but a column of that name goes first.

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
+use lakepin_segment::filter::Key;
+use lakepin_segment::filter::bound::KeyRanges;
 use sqlparser::ast::BinaryOperator;
 
-use crate::filter::Key;
-use crate::filter::ranges::KeyRanges;
-
 #[derive(Clone, Copy)]
-pub(super) enum Comparison {
+pub(crate) enum Comparison {
     Equal,
     NotEqual,
     Less,

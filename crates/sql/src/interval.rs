@@ -3,15 +3,13 @@
 use arrow::compute::kernels::cast_utils::{
     IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
 };
-
-use crate::filter::calendar::Interval;
-use crate::filter::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use lakepin_segment::filter::bound::{Interval, NANOS_PER_DAY, NANOS_PER_MICRO};
 
 const MICROS_PER_DAY: i128 = NANOS_PER_DAY / NANOS_PER_MICRO;
 
 /// An interval whose days are told from its hours, since DuckDB does not always take them together.
 #[derive(Clone, Copy, Default)]
-pub(super) struct DaysAndTime {
+pub(crate) struct DaysAndTime {
     months: i32,
     days: i128,
     nanos: i128,
@@ -36,7 +34,7 @@ impl DaysAndTime {
 
 /// Reads amounts and their units, as in `1 day 2.5 hours`. Arrow would round the fractions otherwise
 /// than DuckDB, so it gets only the whole parts.
-pub(super) fn parse(text: &str) -> Option<DaysAndTime> {
+pub(crate) fn parse(text: &str) -> Option<DaysAndTime> {
     let is_digit = |mark: char| mark.is_ascii_digit();
     // Only Arrow knows whether the whole text is well formed.
     by_arrow(text)?;

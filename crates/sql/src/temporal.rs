@@ -4,17 +4,18 @@
 
 use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
-
-use crate::filter::calendar::{Day, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS};
-use crate::filter::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
+use lakepin_segment::filter::bound::{
+    Day, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, NANOS_PER_DAY, NANOS_PER_MICRO,
+    NANOS_PER_SECOND,
+};
 
 /// The start of the day that `text` names. A time of day after it is dropped.
-pub(super) fn date(text: &str) -> Option<i128> {
+pub(crate) fn date(text: &str) -> Option<i128> {
     special(text, INFINITE_DATE).or_else(|| Some(Written::parse(text)?.day))
 }
 
 /// The instant that `text` names. Unless the type is `zoned`, an offset or zone is dropped.
-pub(super) fn timestamp(text: &str, nanos: bool, zoned: bool) -> Option<i128> {
+pub(crate) fn timestamp(text: &str, nanos: bool, zoned: bool) -> Option<i128> {
     special(text, if nanos { INFINITE_NANOS } else { INFINITE_MICROS }).or_else(|| {
         let Written { day, time, zone } = Written::parse(text)?;
         let local = day + if nanos { time } else { time - time % NANOS_PER_MICRO };
@@ -24,7 +25,7 @@ pub(super) fn timestamp(text: &str, nanos: bool, zoned: bool) -> Option<i128> {
 }
 
 /// The time of day in `text`. After a date, `24:00` is the start of the next day.
-pub(super) fn time(mut text: &str) -> Option<i128> {
+pub(crate) fn time(mut text: &str) -> Option<i128> {
     let time = match Written::parse(text) {
         Some(written) => written.time % NANOS_PER_DAY,
         None => take_time(&mut text).filter(|_| offset_seconds(text, 0).is_some())?,
@@ -33,18 +34,18 @@ pub(super) fn time(mut text: &str) -> Option<i128> {
 }
 
 /// Whether [`date`] drops nothing of `text`.
-pub(super) fn is_exact_date(text: &str) -> bool {
+pub(crate) fn is_exact_date(text: &str) -> bool {
     is_exact_timestamp(text, true, false) && Written::parse(text).is_none_or(|it| it.time == 0)
 }
 
 /// Whether [`timestamp`] drops nothing of `text`.
-pub(super) fn is_exact_timestamp(text: &str, nanos: bool, zoned: bool) -> bool {
+pub(crate) fn is_exact_timestamp(text: &str, nanos: bool, zoned: bool) -> bool {
     let is_utc = |it: Written| offset_seconds(it.zone, it.day + it.time) == Some(0);
     holds_fraction(text, nanos) && (zoned || Written::parse(text).is_none_or(is_utc))
 }
 
 /// Whether [`time`] drops nothing of `text`.
-pub(super) fn is_exact_time(mut text: &str) -> bool {
+pub(crate) fn is_exact_time(mut text: &str) -> bool {
     holds_fraction(text, false)
         && take_time(&mut text).is_some()
         && offset_seconds(text, 0) == Some(0)

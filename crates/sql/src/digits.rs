@@ -2,12 +2,12 @@
 //! have over 38 digits, it rounds them, so that unequal ones match. Such a test is refused.
 
 use iceberg::spec::PrimitiveType;
+use lakepin_segment::filter::bound::MAX_DIGITS;
+use lakepin_segment::filter::{FilterError, Key};
 use sqlparser::ast::{Expr, Value};
 
-use super::literal::{ComparedType, Literal};
-use super::syntax::bare;
-use crate::filter::number::MAX_DIGITS;
-use crate::filter::{FilterError, Key};
+use crate::literal::{ComparedType, Literal};
+use crate::syntax::bare;
 
 const INT: Digits = Digits { whole: 10, fraction: 0 };
 const LONG: Digits = Digits { whole: 19, fraction: 0 };
@@ -15,7 +15,7 @@ const HUGE: Digits = Digits { whole: MAX_DIGITS as u32, fraction: 0 };
 
 /// How many digits a type has before and after its point. One that is not exact has none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Digits {
+pub(crate) struct Digits {
     whole: u32,
     fraction: u32,
 }

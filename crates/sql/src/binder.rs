@@ -3,15 +3,15 @@
 use std::cell::Cell;
 
 use iceberg::spec::Schema;
+use lakepin_segment::filter::FilterError;
+use lakepin_segment::filter::bound::{Condition, Join};
 
-use super::context::Context;
-use super::long_lists::LongLists;
-use crate::filter::FilterError;
-use crate::filter::predicate::{Condition, Join};
+use crate::context::Context;
+use crate::long_lists::LongLists;
 
-pub(super) type Bound = Result<Condition, FilterError>;
+pub(crate) type Bound = Result<Condition, FilterError>;
 
-pub(super) struct Binder<'a> {
+pub(crate) struct Binder<'a> {
     pub schema: &'a Schema,
     pub indexed: &'a [i32],
     pub context: &'a Context,
@@ -23,7 +23,7 @@ pub(super) struct Binder<'a> {
 
 /// What a filter is for.
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::filter) enum Purpose {
+pub(crate) enum Purpose {
     Matching,
     /// It names one row, so a key that would be cast to another is refused.
     Picking,
@@ -42,6 +42,6 @@ impl<'a> Binder<'a> {
 }
 
 /// De Morgan's laws: a conjunction is false when any operand is.
-pub(super) fn join_for(conjunction: bool, outcome: bool) -> Join {
+pub(crate) fn join_for(conjunction: bool, outcome: bool) -> Join {
     if conjunction == outcome { Join::All } else { Join::Any }
 }

@@ -1,4 +1,7 @@
-//! Reads a SQL `WHERE` expression as DuckDB does.
+//! Reads SQL's conditions, values and aggregates as DuckDB does, and binds them to a table's schema.
+//!
+//! Binding settles all of SQL's types and three-valued logic. What it leaves, a [`Predicate`], is ranges
+//! of keys joined by plain set algebra, which a segment answers without knowing any SQL.
 
 mod address;
 mod aggregate;
@@ -17,6 +20,7 @@ mod lists;
 mod literal;
 mod long_lists;
 mod operand;
+mod reach;
 mod select;
 mod size;
 mod subquery;
@@ -25,19 +29,18 @@ mod temporal;
 mod value;
 
 use iceberg::spec::{Schema, Type};
+use lakepin_segment::filter::bound::{Condition, excerpt, go_on};
+use lakepin_segment::filter::{Expression, FilterError, Pick, Predicate, resolve_column};
 use sqlparser::ast::Expr;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::predicate::{Condition, Predicate};
-use super::{Expression, FilterError, excerpt, go_on};
-pub(super) use address::address;
-use binder::Binder;
-pub(super) use binder::Purpose;
+pub use aggregate::aggregate;
+use binder::{Binder, Purpose};
 pub use context::{BoundSubquery, Context, Now, Subquery, SubqueryResult};
-pub(super) use interval::length_in_nanos;
 use long_lists::LongLists;
+pub use reach::reach;
 pub use size::parsing_bytes;
 pub use subquery::tables_of_subqueries;
 
@@ -59,7 +62,7 @@ const STATEMENTS: [Keyword; 9] = {
 const CURLY_QUOTES: [char; 6] = ['‘', '’', '“', '”', '„', '‚'];
 
 /// The condition under which `sql` is true.
-pub(super) fn condition(
+fn condition(
     sql: &str,
     schema: &Schema,
     indexed: &[i32],
@@ -71,42 +74,52 @@ pub(super) fn condition(
     context.settled(|| parsed(tokens, |expr| binder.when(expr, true, 0)))
 }
 
-impl Predicate {
-    /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
-    pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
-        Self::parse_at(sql, schema, indexed, &Context::at(std::time::SystemTime::now().into()))
-    }
+/// Binds the `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
+pub fn predicate(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Predicate, FilterError> {
+    predicate_at(sql, schema, indexed, &Context::at(std::time::SystemTime::now().into()))
+}
 
-    /// Like [`Predicate::parse`], with the time and the subqueries' results of a `context`.
-    pub fn parse_at(
-        sql: &str,
-        schema: &Schema,
-        indexed: &[i32],
-        context: &Context,
-    ) -> Result<Self, FilterError> {
-        Self::within_limit(condition(sql, schema, indexed, context, Purpose::Matching)?)
+/// Like [`predicate`], with the time and the subqueries' results of a `context`.
+pub fn predicate_at(
+    sql: &str,
+    schema: &Schema,
+    indexed: &[i32],
+    context: &Context,
+) -> Result<Predicate, FilterError> {
+    Predicate::within_limit(condition(sql, schema, indexed, context, Purpose::Matching)?)
+}
+
+/// Binds a filter that names one row, or else `_file = '…' AND _position = 17`.
+pub fn pick(
+    sql: &str,
+    schema: &Schema,
+    indexed: &[i32],
+    context: &Context,
+) -> Result<Pick, FilterError> {
+    let condition = condition(sql, schema, indexed, context, Purpose::Picking);
+    match condition.and_then(Predicate::within_limit) {
+        Ok(filter) => Ok(Pick::Filter(filter)),
+        Err(refusal) => address::address(sql, schema).map(Pick::Row).ok_or(refusal),
     }
 }
 
-impl Expression {
-    /// Binds the name of one of the `indexed` fields of `schema`, or a function of one such as
-    /// `date_trunc('day', captured_at)`. Also gives the type of its values.
-    pub fn parse(
-        sql: &str,
-        schema: &Schema,
-        indexed: &[i32],
-        context: &Context,
-    ) -> Result<(Self, Type), FilterError> {
-        let lists = LongLists::default();
-        let binder = Binder::new(schema, indexed, context, &lists, Purpose::Matching);
-        match super::resolve_column(sql, schema) {
-            Ok(field) => binder.column_of(field)?.counted(),
-            Err(unknown) if !sql.contains(['(', '[', ':', '%', '/', '+', '-']) => Err(unknown),
-            Err(_) => parsed(tokenize(sql)?.0, |expr| match binder.operand(expr)? {
-                operand::Operand::Column(column) => column.counted(),
-                operand::Operand::Literal(_) => Err(unsupported(expr, "name a filter column")),
-            }),
-        }
+/// Binds the name of one of the `indexed` fields of `schema`, or a function of one such as
+/// `date_trunc('day', captured_at)`. Also gives the type of its values.
+pub fn expression(
+    sql: &str,
+    schema: &Schema,
+    indexed: &[i32],
+    context: &Context,
+) -> Result<(Expression, Type), FilterError> {
+    let lists = LongLists::default();
+    let binder = Binder::new(schema, indexed, context, &lists, Purpose::Matching);
+    match resolve_column(sql, schema) {
+        Ok(field) => binder.column_of(field)?.counted(),
+        Err(unknown) if !sql.contains(['(', '[', ':', '%', '/', '+', '-']) => Err(unknown),
+        Err(_) => parsed(tokenize(sql)?.0, |expr| match binder.operand(expr)? {
+            operand::Operand::Column(column) => column.counted(),
+            operand::Operand::Literal(_) => Err(unsupported(expr, "name a filter column")),
+        }),
     }
 }
 

@@ -5,17 +5,16 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
+use lakepin_segment::filter::bound::go_on;
 use sqlparser::ast::Expr;
 use sqlparser::dialect::{Dialect, DuckDbDialect};
 use sqlparser::parser::{Parser, ParserError};
-
-use crate::filter::go_on;
 
 /// A filter that lakepin can bind takes less than one.
 const STEPS_PER_TOKEN: usize = 4;
 
 #[derive(Debug)]
-pub(super) struct Bounded {
+pub(crate) struct Bounded {
     steps_left: Cell<usize>,
 }
 

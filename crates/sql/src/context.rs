@@ -9,23 +9,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use chrono::{DateTime, Utc};
 use foldhash::HashMap;
+use lakepin_segment::filter::bound::NANOS_PER_MICRO;
+use lakepin_segment::filter::{FilterError, Key, NamedList, Predicate, Selected};
 use parking_lot::Mutex;
 
-use super::digits::Digits;
-use super::literal::{ComparedType, Literal};
-use crate::filter::calendar::NANOS_PER_MICRO;
-use crate::filter::key_list::NamedList;
-use crate::filter::predicate::Predicate;
-use crate::filter::selected::Selected;
-use crate::filter::{FilterError, Key};
+use crate::digits::Digits;
+use crate::literal::{ComparedType, Literal};
 
 /// What the filters of one query depend on, beside their table.
 pub struct Context {
     /// What `now()` stands for.
     pub now: Now,
     /// Each with the type in which its values are compared.
-    pub(super) results: Mutex<HashMap<Subquery, (ComparedType, SubqueryResult)>>,
-    pub(super) open: Mutex<Vec<Subquery>>,
+    pub(crate) results: Mutex<HashMap<Subquery, (ComparedType, SubqueryResult)>>,
+    pub(crate) open: Mutex<Vec<Subquery>>,
 }
 
 impl Context {
@@ -45,7 +42,7 @@ impl Context {
     }
 
     /// What `bind` gives, unless it has met a subquery without a result.
-    pub(super) fn settled<T>(
+    pub(crate) fn settled<T>(
         &self,
         bind: impl FnOnce() -> Result<T, FilterError>,
     ) -> Result<T, FilterError> {
@@ -58,12 +55,12 @@ impl Context {
 /// A subquery as it was written, with the type of what its values are compared with.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Subquery {
-    pub(super) sql: Arc<str>,
-    pub(super) compared: Compared,
+    pub(crate) sql: Arc<str>,
+    pub(crate) compared: Compared,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub(super) struct Compared {
+pub(crate) struct Compared {
     pub name: String,
     pub kind: ComparedType,
     pub infinity: i128,
@@ -76,8 +73,8 @@ pub struct BoundSubquery {
     pub selected: Selected,
     /// Its rows.
     pub filter: Option<Predicate>,
-    pub(super) subquery: Subquery,
-    pub(super) common: ComparedType,
+    pub(crate) subquery: Subquery,
+    pub(crate) common: ComparedType,
 }
 
 /// What a subquery has found.
@@ -109,7 +106,7 @@ impl Now {
         self.is_used.load(Relaxed).then_some(self.time)
     }
 
-    pub(super) fn as_literal(&self, kind: ComparedType) -> Literal {
+    pub(crate) fn as_literal(&self, kind: ComparedType) -> Literal {
         self.is_used.store(true, Relaxed);
         let instant = i128::from(self.time.timestamp_micros()) * NANOS_PER_MICRO;
         Literal::Typed(kind, Key::Number(instant))

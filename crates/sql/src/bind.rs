@@ -4,18 +4,17 @@
 //! carries `NOT` down to the comparisons, where it becomes other ranges of keys.
 
 use itertools::Itertools;
+use lakepin_segment::filter::bound::{Condition, Join, KeyRange, KeyRanges, excerpt, go_on};
+use lakepin_segment::filter::{FilterError, Key};
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 
-use super::binder::{Binder, Bound, Purpose, join_for};
-use super::comparison::Comparison;
-use super::digits::Digits;
-use super::literal::{ComparedType, Literal};
-use super::operand::{EqualRanges, Operand, Subject};
-use super::syntax::{ListTest, bare, is_condition};
-use super::{MAX_DEPTH, exact_key, select, too_deep, unsupported};
-use crate::filter::predicate::{Condition, Join};
-use crate::filter::ranges::{KeyRange, KeyRanges};
-use crate::filter::{FilterError, Key, excerpt, go_on};
+use crate::binder::{Binder, Bound, Purpose, join_for};
+use crate::comparison::Comparison;
+use crate::digits::Digits;
+use crate::literal::{ComparedType, Literal};
+use crate::operand::{EqualRanges, Operand, Subject};
+use crate::syntax::{ListTest, bare, is_condition};
+use crate::{MAX_DEPTH, exact_key, select, too_deep, unsupported};
 
 const GRAMMAR: &str = "use comparisons of a column with a literal, BETWEEN, IN, IS NULL, \
                        LIKE, ILIKE, list_contains(column, value), AND, OR and NOT";

@@ -8,10 +8,9 @@ use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, UnboundedCache, from_bytes, to_bytes};
-use lakepin_segment::filter::{
-    self, Context, Expression, FilterBuilder, FilterError, FilterPart, Key, Predicate,
-};
+use lakepin_segment::filter::{self, FilterBuilder, FilterError, FilterPart, Key, Predicate};
 use lakepin_segment::{Numbering, RowSet};
+use lakepin_sql::Context;
 use serde_json::json;
 
 const CASES: &str = include_str!("cases.tsv");
@@ -85,7 +84,7 @@ impl Table {
 
     fn rows(&self, sql: &str) -> Result<RowSet, FilterError> {
         let indexed = self.parts.keys().copied().sorted().collect_vec();
-        let predicate = Predicate::parse(sql, &self.schema, &indexed)?;
+        let predicate = lakepin_sql::predicate(sql, &self.schema, &indexed)?;
         let sent: Predicate = from_bytes(&to_bytes(&predicate)).unwrap();
         let (Self { reads, object, .. }, part_of) = (self, |id| self.parts.get(&id));
         let rows = sent.evaluate(reads, *object, self.rows, &part_of).unwrap();
@@ -107,7 +106,8 @@ impl Table {
     fn facets(&self, sql: &str) -> Vec<(serde_json::Value, u64)> {
         let (indexed, now) =
             (self.parts.keys().copied().collect_vec(), Context::at(Default::default()));
-        let (expression, kind) = Expression::parse(sql, &self.schema, &indexed, &now).unwrap();
+        let (expression, kind) =
+            lakepin_sql::expression(sql, &self.schema, &indexed, &now).unwrap();
         let (part, all) = (&self.parts[&expression.field()], RowSet::all(self.rows));
         let facets = part.facets(&self.reads, self.object, &all, &expression, None).unwrap();
         let json = |key: Option<Key>| key.map(|key| key.to_json(&kind)).unwrap_or_default();
@@ -263,7 +263,7 @@ fn now_is_the_time_that_the_query_is_given() {
         ("timestamp >= '2025-01-01'", "timestamp >= date_trunc('year', now())"),
     ] {
         let now = Context::at("2025-03-01T09:30:00Z".parse().unwrap());
-        let parse = |sql| Predicate::parse_at(sql, &table.schema, &indexed, &now).unwrap();
+        let parse = |sql| lakepin_sql::predicate_at(sql, &table.schema, &indexed, &now).unwrap();
         let expected = parse(plain);
         assert!(now.now.used().is_none());
         assert_eq!(parse(other), expected, "{other}");
@@ -302,7 +302,7 @@ fn most_keywords_can_name_a_column_without_quotes() {
     let needs_quotes = |name: &&&str| {
         let field = NestedField::optional(1, name.to_lowercase(), PrimitiveType::Int.into());
         let schema = Schema::builder().with_fields([field.into()]).build().unwrap();
-        let parse = |sql: String| Predicate::parse(&sql, &schema, &[1]);
+        let parse = |sql: String| lakepin_sql::predicate(&sql, &schema, &[1]);
         ["@ = 1", "@ IN (1)", "1 < @ AND @ IS NULL", "@ NOT BETWEEN 1 AND 2"].iter().any(|sql| {
             parse(sql.replace('@', name)) != parse(sql.replace('@', &format!("\"{name}\"")))
         })

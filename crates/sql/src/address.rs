@@ -1,16 +1,16 @@
 //! A row's address, written as a filter on the columns that hits have for it.
 
 use iceberg::spec::Schema;
+use lakepin_segment::Address;
+use lakepin_segment::filter::resolve_column;
 use sqlparser::ast::{BinaryOperator, Expr, Value};
 
-use super::syntax::bare;
-use crate::Address;
-use crate::filter::resolve_column;
+use crate::syntax::bare;
 
 /// Reads `_file = '…' AND _position = 17`, in either order. A table's own column keeps its name,
 /// and ours then has more underscores.
 pub fn address(sql: &str, schema: &Schema) -> Option<Address> {
-    super::parsed(super::tokenize(sql).ok()?.0, |expr| Ok(address_in(expr, schema))).ok()?
+    crate::parsed(crate::tokenize(sql).ok()?.0, |expr| Ok(address_in(expr, schema))).ok()?
 }
 
 fn address_in(expr: &Expr, schema: &Schema) -> Option<Address> {
