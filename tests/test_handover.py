@@ -22,7 +22,7 @@ def service(module_folder, request):
         service = Service(lake, nodes=5, AWS_ACCESS_KEY_ID="service")
         table = lake.create_table(TABLE, frames(0, 8000))
         service.index(table, *FRAME_INDEX, "--max-segment-rows=200")
-        eventually(lambda: stages(service)["rank"]["nodes"] == 5)
+        eventually(lambda: answering_nodes(service) == 5)
         await_quiet(lake)
         yield service
 
@@ -32,6 +32,11 @@ def stages(service, node=0, **request):
     request = {"vector": vector, "select": []} | request
     answer = service.search(TABLE, node=node, explain=True, **request)
     return {stage["name"]: stage for stage in answer["explain"]["stages"]}
+
+
+def answering_nodes(service, node=0):
+    """A deep ranking calls every first owner. A light query would keep to one side of them."""
+    return stages(service, node, limit=200)["rank"]["nodes"]
 
 
 def reads(lake):
@@ -93,23 +98,23 @@ def test_a_node_that_the_store_refuses_is_not_ready_and_holds_up_nobody(service)
     service.nodes[4].terminate()
     service.nodes[4].wait()
     service.start_node(4, AWS_ACCESS_KEY_ID="stale")
-    eventually(lambda: is_ready(service, 4) and stages(service)["rank"]["nodes"] == 5)
+    eventually(lambda: is_ready(service, 4) and answering_nodes(service) == 5)
 
     service.lake.store("faults", json=[{"fault": "forbidden", "client": "stale"}])
     table = service.lake.catalog.load_table(TABLE)
     table.append(frames(8000, 2000))
     head = {"at_least": str(table.current_snapshot().snapshot_id)}
-    eventually(lambda: not is_ready(service, 4))
+    eventually(lambda: "this one cannot" in requests.get(f"{service.urls[4]}/readyz").text)
     for node in range(5):
         # Without the table's metadata, node 4 cannot check the commit and keeps its version (W219).
         snapshot, rows = (None, 8000) if node == 4 else (head, 10_000)
         answer = service.search(TABLE, node, select=["frame_id"], limit=10_000, snapshot=snapshot)
         assert len({hit["row"]["frame_id"] for hit in answer["hits"]}) == rows
-        assert stages(service, node)["rank"]["nodes"] <= 4
+        assert answering_nodes(service, node) <= 4
         assert is_ready(service, node) == (node != 4)
 
     service.lake.store("faults", json=[])
-    eventually(lambda: is_ready(service, 4) and stages(service)["rank"]["nodes"] == 5)
+    eventually(lambda: is_ready(service, 4) and answering_nodes(service) == 5)
 
 
 def test_when_the_store_refuses_all_nodes_they_answer_what_they_hold(service):
