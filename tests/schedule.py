@@ -1,9 +1,10 @@
 """Decides where and when each test runs, so that all cores finish at about the same time.
 
-Tests of one module that share a fixture form one unit, which runs in order in one process. Every
-other test is a unit of its own. The longest units start first, by the seconds in `durations.json`,
-which `--record-durations` writes again. Most units share all cores, on pytest's workers. Those
-marked `own_cores` judge lateness or refusals, so each gets cores that no other unit has.
+Tests of one module that share a fixture form one unit, which runs in order in one process, unless
+they are marked `apart`. Every other test is a unit of its own. The longest units start first, by
+the seconds in `durations.json`, which `--record-durations` writes again. Most units share all
+cores, on pytest's workers. Those marked `own_cores` judge lateness or refusals, so each gets cores
+that no other unit has.
 """
 
 import json
@@ -29,7 +30,8 @@ DEFAULT_CORES = 3
 def unit_of(item):
     definitions = item._fixtureinfo.name2fixturedefs.values()
     shares = any(overrides[-1].scope in ("class", "module") for overrides in definitions)
-    return item.nodeid.partition("::")[0] if shares else item.nodeid
+    is_bound = shares and not item.get_closest_marker("apart")
+    return item.nodeid.partition("::")[0] if is_bound else item.nodeid
 
 
 def without_parameters(unit):
