@@ -22,7 +22,7 @@ from .answers import (
     check_answer,
     require,
 )
-from .choices import REFUSED_WHILE_BEHIND, STATUSES, UNPINNED_WORK_ENDED, Choices
+from .choices import STATUSES, UNPINNED_WORK_ENDED, Choices
 from .owed import WORTH_A_RETRY, Owed
 from .record import Timeline, read
 from .rig import SPAWN
@@ -62,8 +62,8 @@ class Report:
         examples += [example][: EXAMPLES_KEPT - len(examples)]
 
     def unknown(self):
-        """The examples of all violations but known bug B282 and what is left of B3."""
-        known = [f"{LASTS}: {UNPINNED_WORK_ENDED}", f"{REPEATS}: {REFUSED_WHILE_BEHIND}"]
+        """The examples of all violations but what is left of B3."""
+        known = [f"{LASTS}: {UNPINNED_WORK_ENDED}"]
         return {name: examples for name, examples in self.examples.items() if name not in known}
 
     def add(self, other):

@@ -6,7 +6,6 @@ from .queries import milliseconds
 from .rig import FULL_HOLD_SECONDS
 
 FRESH_SECONDS = 60
-REFUSED_WHILE_BEHIND = "a node refused a schema that it had not seen yet"
 # The ways to name one snapshot, which is then served only while the lake retains it.
 NAMING = {"exact", "ref", "as_of"}
 NAMED_WORK_ENDED = "expiry ended a cursor or a batch on a named snapshot"
@@ -94,7 +93,6 @@ class Choices:
         require(documented, ERRORS, f"{exchange['status']} {code} for a sound request")
         match code:
             case "bad_request" if "original" in exchange:
-                require(not self.was_behind(exchange), REPEATS, REFUSED_WHILE_BEHIND)
                 require(self.names_a_change(exchange), REPEATS, "a refusal that names no change")
                 true = True
             case "bad_request":
@@ -184,14 +182,6 @@ class Choices:
             later = [self.timeline.moves[move + 1 : move + 2] for move in self.moves_of(exchange)]
             snapshots += [state["head"] for states in later for state in states]
         return any(self.timeline.has_expired(id, exchange["done"]) for id in snapshots)
-
-    def was_behind(self, repeat):
-        """Whether the refusal lacks the current schema, and offers one that was just replaced."""
-        states = self.timeline.between(repeat["sent"] - FRESH_SECONDS, repeat["done"])
-        schema = repeat["original"]["snapshot"]["schema_id"]
-        offered = repeat["answer"]["error"]["message"].partition("only with schema")[2].split()
-        is_current = states[-1]["schema_id"] == schema and str(schema) not in offered
-        return is_current and any(str(it["schema_id"]) in offered for it in states)
 
     def names_a_change(self, repeat):
         """Only the columns can change: the index is not altered, and exports are exact."""

@@ -31,6 +31,7 @@ use super::origin::{Origin, Searched};
 use super::plan::{Plan, RankBy, context_of, is_short};
 use super::prompt::{BatchPrompts, Prompts};
 use super::query::Query;
+use super::repeats::{Doubt, RepeatedTables};
 use super::resume::Resume;
 use super::shared::{Examples, GroupMember};
 use super::sides::{Side, Sides};
@@ -112,6 +113,7 @@ struct QueryBatch {
     /// What is left of [`AHEAD_BYTES`].
     ahead: Arc<Semaphore>,
     prompts: BatchPrompts,
+    doubt: Doubt,
 }
 
 impl Node {
@@ -134,10 +136,13 @@ impl Node {
         let is_named = resume.is_some() || names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
+        let mut repeated = block_in_place(|| repeated_by(&table.name, &queries));
+        repeated.add(&table.name, None, &side_snapshots);
+        let doubt = repeated.catch_up(self, &rights, deadline).await;
         let pinned = async {
             let ((version, staleness), as_written) = match &resume {
                 Some(resume) => {
-                    let (version, as_written) = resume.pin(self, &table, deadline).await?;
+                    let (version, as_written) = resume.pin(self, &table, &rights, deadline).await?;
                     ((version, Staleness::default()), as_written)
                 }
                 None => {
@@ -159,7 +164,8 @@ impl Node {
         let snapshot = resume.as_ref().map_or(snapshot, |it| it.as_of.map(SnapshotChoice::AsOf));
         let mut sides = Sides::new(rights, &snapshot, freshness);
         let [earlier, own] = resume.as_ref().map_or(Ok([&[][..]; 2]), |it| it.sides(self))?;
-        sides.begin(self, earlier, &side_snapshots, deadline).await?;
+        let begun = sides.begin(self, earlier, &side_snapshots, deadline).await;
+        begun.map_err(|error| doubt.cast_on(error))?;
         sides.resume_own(self, own, deadline).await;
         let searched = Searched { version: &version, as_written, tag: None };
         named_sides::pin_for_batch(self, &queries, searched, &mut sides, deadline).await?;
@@ -191,6 +197,7 @@ impl Node {
             turns,
             ahead,
             prompts: BatchPrompts::default(),
+            doubt,
         };
         let batch = Arc::new(batch);
         tokio::spawn(QueryBatch::keep_snapshot(Arc::downgrade(&batch)));
@@ -387,7 +394,7 @@ impl QueryBatch {
         }
         super::count_outcome(&outcome);
         let has_max_distance = request.as_ref().is_ok_and(SearchRequest::has_max_distance);
-        let line = outcome
+        let line = (outcome.map_err(|error| self.doubt.cast_on(error)))
             .unwrap_or_else(|error| self.refusal(*index, with_remedy(error, has_max_distance)));
         let ahead = self.ahead.clone().try_acquire_many_owned(line.len().min(AHEAD_BYTES) as u32);
         let room = ahead.ok().zip(self.node.admission.reserve_spare(line.len()));
@@ -497,6 +504,17 @@ fn longest_wait(queries: &[Box<RawValue>]) -> Duration {
     };
     let longest = queries.iter().map(|query| wait(query.get())).max().unwrap_or_default();
     Duration::from_millis(longest.clamp(DEFAULT_DEADLINE_MS, limits::DEADLINE_MS))
+}
+
+fn repeated_by(table: &str, queries: &[Box<RawValue>]) -> RepeatedTables {
+    let may_repeat = |json: &&str| json.contains("schema_id") || json.contains("\\u");
+    let mut tables = RepeatedTables::default();
+    for json in queries.iter().map(|it| it.get()).filter(may_repeat) {
+        if let Ok(query) = parse_body::<SearchRequest>(json.as_bytes()) {
+            tables.add(table, query.reading.as_ref(), &query.side_snapshots);
+        }
+    }
+    tables
 }
 
 fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {

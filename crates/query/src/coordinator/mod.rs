@@ -35,6 +35,7 @@ mod prompt;
 mod query;
 mod reading;
 mod recall;
+mod repeats;
 mod resume;
 mod rounds;
 mod rows;
@@ -72,6 +73,7 @@ pub use held::HeldVersion;
 use kept::KeptNames;
 use origin::{Origin, Searched, tag_of};
 use prompt::Prompts;
+use repeats::RepeatedTables;
 pub use sides::Rights;
 use sides::{Side, Sides};
 
@@ -110,9 +112,26 @@ impl Node {
     ) -> Result<T, QueryError> {
         let (has_max_distance, request) = (request.has_max_distance(), Arc::new(request));
         arrival.record.describe(Asks::Search(request.clone()));
+        let answer = async {
+            request.check_pairs()?;
+            let deadline = deadline_of(&request, arrival.at)?;
+            let coordinate = |encode| self.coordinate(table, &request, &arrival, deadline, encode);
+            let refusal = match coordinate(encode.clone()).await {
+                Err(error) if error.code == ErrorCode::BadRequest && request.cursor.is_none() => {
+                    error
+                }
+                outcome => return outcome,
+            };
+            let repeated = RepeatedTables::of(table, &request);
+            if repeated.is_empty() {
+                return Err(refusal);
+            }
+            let doubt = Box::pin(repeated.catch_up(self, &arrival.rights, deadline)).await;
+            Box::pin(coordinate(encode)).await.map_err(|error| doubt.cast_on(error))
+        };
         let outcome = tokio::select! {
             biased;
-            outcome = self.coordinate(table, request, &arrival, encode) => outcome,
+            outcome = answer => outcome,
             error = arrival.record.cancelled() => Err(error),
         };
         let outcome = outcome.map_err(|error| within::with_remedy(error, has_max_distance));
@@ -124,19 +143,18 @@ impl Node {
     async fn coordinate<T: Send + 'static>(
         self: &Arc<Self>,
         name: &str,
-        request: Arc<SearchRequest>,
+        request: &Arc<SearchRequest>,
         &Arrival { ref record, at: arrived, ref rights }: &Arrival,
+        deadline: Instant,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
-        request.check_pairs()?;
-        let deadline = deadline_of(&request, arrived)?;
         let freshness = freshness_of(request.max_staleness_ms, arrived)?;
         let deadline_ms = (deadline - arrived).as_millis();
         let late =
             || ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
         let table =
             timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
-        let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, &request);
+        let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let encoded = &cursor.as_ref().and_then(|it| it.encoded.clone());
@@ -146,7 +164,7 @@ impl Node {
         sides.begin(self, earlier, &request.side_snapshots, deadline).await?;
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
-        let (table, request, progress, sides) = (&table, &request, &progress, &sides);
+        let (table, progress, sides) = (&table, &progress, &sides);
         let run = |version: Arc<Version>, staleness, origin: Option<Origin>, tag, encode| async move {
             version.check_confines(deadline).await?;
             let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);

@@ -15,7 +15,8 @@ use super::cursor::is_same_now;
 use super::origin::tag_of;
 use super::plan::bad;
 use super::reading::is_as_written;
-use super::sides::{SideOrigin, Sides};
+use super::repeats::RepeatedTables;
+use super::sides::{Rights, SideOrigin, Sides};
 use crate::api::{
     BatchRequest, ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId,
 };
@@ -148,6 +149,26 @@ impl Resume {
 
     /// The batch's version, and whether it is read with the snapshot's own schema.
     pub async fn pin(
+        &self,
+        node: &Node,
+        table: &Arc<FollowedTable>,
+        rights: &Rights,
+        deadline: Instant,
+    ) -> Result<(Arc<Version>, bool)> {
+        match self.pin_as_known(node, table, deadline).await {
+            Err(Failure::Query(error)) if error.code == ErrorCode::BadRequest => {}
+            pinned => return pinned,
+        }
+        let mut repeated = RepeatedTables::default();
+        repeated.add(&table.name, Some(&self.reading), &Default::default());
+        let doubt = repeated.catch_up(node, rights, deadline).await;
+        self.pin_as_known(node, table, deadline).await.map_err(|failure| match failure {
+            Failure::Query(error) => doubt.cast_on(error).into(),
+            failure => failure,
+        })
+    }
+
+    async fn pin_as_known(
         &self,
         node: &Node,
         table: &Arc<FollowedTable>,

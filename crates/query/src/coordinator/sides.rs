@@ -36,6 +36,16 @@ pub enum Rights {
     Checked(Arc<Check>),
 }
 
+impl Rights {
+    /// Refuses a table that the sender may not search, or no longer.
+    pub fn check(&self, table: &str) -> SideOutcome<()> {
+        match self {
+            Self::All => Ok(()),
+            Self::Checked(check) => check(table),
+        }
+    }
+}
+
 type Check = dyn Fn(&str) -> SideOutcome<()> + Send + Sync;
 
 /// One version of a table that a subquery reads.
@@ -191,10 +201,7 @@ impl Sides {
 
     /// Refuses a table that the sender may not search, or no longer.
     pub fn check_right(&self, name: &str) -> SideOutcome<()> {
-        match &self.rights {
-            Rights::All => Ok(()),
-            Rights::Checked(check) => check(name),
-        }
+        self.rights.check(name)
     }
 
     /// Those that it has pinned.

@@ -32,6 +32,7 @@ use super::cursor::PagingProgress;
 use super::kept::KeptNames;
 use super::origin::{Origin, Searched, tag_of};
 use super::prompt::Prompts;
+use super::repeats::{Doubt, RepeatedTables};
 use super::sides::{Side, Sides, late};
 use super::{
     Arrival, PLAN_SHARE, deadline_of, freshness_of, named_sides, names_one_snapshot, subqueries,
@@ -102,7 +103,13 @@ impl Node {
         let (node, table, outlet) = (self.clone(), table.to_owned(), Arc::new(outlet));
         let work = async move {
             let record = arrival.record.clone();
-            let job = MiningJob::new(node, &table, request, limit, arrival, outlet.clone());
+            let mut doubt = Doubt::default();
+            let job = async {
+                let deadline = arrival.at + patience_of(&request.search);
+                let repeated = RepeatedTables::of(&table, &request.search);
+                doubt = repeated.catch_up(&node, &arrival.rights, deadline).await;
+                MiningJob::new(node, &table, request, limit, arrival, outlet.clone()).await
+            };
             let job = tokio::select! {
                 biased;
                 error = record.cancelled() => Err(error),
@@ -117,6 +124,7 @@ impl Node {
                 }
                 Err(error) => Err(error),
             };
+            let outcome = outcome.map_err(|error| doubt.cast_on(error));
             if let Err(error) = &outcome {
                 record.fail(error);
             }

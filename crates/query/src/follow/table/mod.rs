@@ -112,6 +112,22 @@ impl FollowedTable {
         heard_at.is_none_or(|at| at.elapsed() > AWAY_AFTER) && !self.mounted.has(root)
     }
 
+    /// Reads the catalog and the index's state, and waits until no version that they have replaced is served.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.observer.uses.note();
+        self.observer.resolve_anew(&WantedSnapshot::Ref(MAIN_BRANCH.to_owned())).await?;
+        let mut state = self.subscribe();
+        let newest = state.borrow().observation.facts.generation;
+        let is_level = |state: &TableState| {
+            state.gone || state.served.as_ref().is_none_or(|served| served.generation >= newest)
+        };
+        tokio::select! {
+            biased;
+            _ = state.wait_for(is_level) => Ok(()),
+            never = self.observer.check_versions_now() => match never {},
+        }
+    }
+
     /// Waits for this node to serve another version than `version`: a little, or for as long as the
     /// table is known to have moved on.
     pub async fn moves_on_from(&self, version: &Version, deadline: Instant) -> bool {
