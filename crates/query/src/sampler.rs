@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::api::{AnswerBody, SearchRequest};
-use crate::mount::Version;
+use crate::mount::View;
 
 const MAX_HITS: usize = 100;
 const SMALL_SEGMENTS: usize = 8;
@@ -30,9 +30,8 @@ pub struct RecallSampler(Mutex<Option<oneshot::Sender<SampledQuery>>>);
 /// A query that was answered, and its hits' scores.
 #[derive(Clone)]
 pub struct SampledQuery {
-    pub version: Arc<Version>,
+    pub view: View,
     pub request: SearchRequest,
-    pub as_written: bool,
     pub scores: Vec<f64>,
 }
 
@@ -54,13 +53,7 @@ impl RecallSampler {
     }
 
     /// Takes a query that was just answered, if one is wanted and this is an approximate one.
-    pub fn offer(
-        &self,
-        version: &Arc<Version>,
-        request: &SearchRequest,
-        as_written: bool,
-        answer: &AnswerBody,
-    ) {
+    pub fn offer(&self, view: &View, request: &SearchRequest, answer: &AnswerBody) {
         let is_suitable = request.vector.is_some()
             && !request.exact
             && !request.has_max_distance()
@@ -71,9 +64,9 @@ impl RecallSampler {
             && (1..=MAX_HITS).contains(&answer.hits.len());
         if is_suitable && let Some(wanted) = self.0.lock().take() {
             let scores = answer.hits.iter().filter_map(|hit| hit.score).collect();
-            let (version, request) =
-                (version.clone(), SearchRequest { now: answer.now, ..request.clone() });
-            _ = wanted.send(SampledQuery { version, request, as_written, scores });
+            let (view, request) =
+                (view.clone(), SearchRequest { now: answer.now, ..request.clone() });
+            _ = wanted.send(SampledQuery { view, request, scores });
         }
     }
 }

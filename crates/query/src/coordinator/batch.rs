@@ -27,19 +27,18 @@ use tracing::Instrument;
 
 use super::cursor::PagingProgress;
 use super::lots::lots;
-use super::origin::{Origin, Searched};
 use super::plan::{Plan, RankBy, context_of, is_short};
 use super::prompt::{BatchPrompts, Prompts};
 use super::query::Query;
 use super::repeats::{Doubt, RepeatedTables};
 use super::resume::Resume;
 use super::shared::{Examples, GroupMember};
-use super::sides::{Side, Sides};
+use super::sides::Sides;
+use super::source::{Source, Wanted};
 use super::together::look_up_examples;
 use super::within::with_remedy;
 use super::{
-    Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, named_sides,
-    names_one_snapshot, subqueries,
+    Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, named_sides, subqueries,
 };
 use crate::activity::{Asks, QueryRecord};
 use crate::admission::Reservation;
@@ -48,10 +47,9 @@ use crate::api::{
     BatchLine, BatchRequest, ErrorCode, Priority, QueryError, QueryRequest, SearchRequest,
     SnapshotChoice, parse_body, without_panic,
 };
-use crate::failure::{Failure, Result};
-use crate::follow::{ASK_EVERY, FollowedTable, Staleness};
+use crate::failure::Result;
+use crate::follow::{ASK_EVERY, Staleness};
 use crate::limits::{self, DEFAULT_HITS};
-use crate::mount::Version;
 use crate::node::Node;
 
 /// How many queries are sorted together.
@@ -94,15 +92,12 @@ struct Left {
 
 struct QueryBatch {
     node: Arc<Node>,
-    table: Arc<FollowedTable>,
     /// The first version, on which the queries share their work.
-    version: Arc<Version>,
-    staleness: Staleness,
+    first: Source,
+    /// That one, or the one that has taken its place.
+    latest: Mutex<Source>,
     /// Where each query starts. It has the staleness of the batch's earlier requests.
     start: PagingProgress,
-    as_written: bool,
-    /// That one, or the one that has taken its place.
-    latest: Mutex<(Arc<Version>, Origin)>,
     /// All that its queries name.
     sides: Mutex<Sides>,
     now: DateTime<Utc>,
@@ -133,63 +128,42 @@ impl Node {
         let BatchRequest { queries, snapshot, side_snapshots, max_staleness_ms, now, .. } = request;
         let deadline = at + block_in_place(|| longest_wait(&queries));
         let freshness = freshness_of(max_staleness_ms, at)?;
-        let is_named = resume.is_some() || names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
         let mut repeated = block_in_place(|| repeated_by(&table.name, &queries));
         repeated.add(&table.name, None, &side_snapshots);
         let doubt = repeated.catch_up(self, &rights, deadline).await;
-        let pinned = async {
-            let ((version, staleness), as_written) = match &resume {
-                Some(resume) => {
-                    let (version, as_written) = resume.pin(self, &table, &rights, deadline).await?;
-                    ((version, Staleness::default()), as_written)
-                }
-                None => {
-                    let pinned =
-                        self.pin_after(&table, snapshot.as_ref(), freshness, None, deadline);
-                    (pinned.await?, is_named)
-                }
-            };
-            version.check_confines(deadline).await.map(|()| (version, staleness, as_written))
+        let choice = resume.as_ref().map_or(snapshot, |it| it.as_of.map(SnapshotChoice::AsOf));
+        let wanted = Wanted { choice, freshness, kept: Vec::new() };
+        let mut first = match &resume {
+            Some(resume) => resume.pin(self, &table, &rights, deadline).await?,
+            None => wanted.open(self, &table, deadline).await?,
         };
-        let (version, staleness, as_written) = pinned.await.map_err(|it| {
-            table.refusal(it, resume.as_ref().and_then(|it| it.snapshot_id), is_named)
-        })?;
-        if resume.is_some() {
-            table.pins.note_page(&version);
-        } else if is_named {
-            table.pins.await_pin(&version, deadline).await?;
-        }
-        let snapshot = resume.as_ref().map_or(snapshot, |it| it.as_of.map(SnapshotChoice::AsOf));
-        let mut sides = Sides::new(rights, &snapshot, freshness);
+        first.view.check_confines(deadline).await.map_err(|failure| first.refusal(failure))?;
+        first.keep(deadline).await?;
+        first.is_bound = true;
+        let mut sides = Sides::new(rights, wanted.clone());
         let [earlier, own] = resume.as_ref().map_or(Ok([&[][..]; 2]), |it| it.sides(self))?;
         let begun = sides.begin(self, earlier, &side_snapshots, deadline).await;
         begun.map_err(|error| doubt.cast_on(error))?;
         sides.resume_own(self, own, deadline).await;
-        let searched = Searched { version: &version, as_written, tag: None };
-        named_sides::pin_for_batch(self, &queries, searched, &mut sides, deadline).await?;
+        named_sides::pin_for_batch(self, &queries, &first, &mut sides, deadline).await?;
         let mut resume = resume.unwrap_or_else(|| {
             let now = now.unwrap_or_else(Utc::now);
-            Resume::new(self, &version, (snapshot, max_staleness_ms), as_written, now)
+            Resume::new(self, &first, (wanted.choice, max_staleness_ms), now)
         });
         resume.set_sides(self, &sides);
         let start = PagingProgress { staleness: resume.staleness, ..PagingProgress::default() };
-        let ages = sides.all().map(|side| side.staleness).chain([staleness]);
+        let ages = sides.all().map(|side| side.source.staleness).chain([first.staleness]);
         resume.staleness =
             start.clone().with_staleness(ages.filter_map(Staleness::ms).max()).staleness;
         let (node, now) = (self.clone(), resume.now);
-        let latest =
-            (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
         let (turns, ahead) = (RwLock::default(), Arc::new(Semaphore::new(AHEAD_BYTES)));
         let batch = QueryBatch {
             node,
-            table,
-            version,
-            staleness,
+            latest: first.clone().into(),
+            first,
             start,
-            as_written,
-            latest,
             sides: sides.into(),
             now,
             record,
@@ -214,8 +188,8 @@ impl QueryBatch {
         loop {
             sleep(ASK_EVERY).await;
             let Some(batch) = batch.upgrade() else { return };
-            batch.table.pins.renew_pin(&batch.latest.lock().0);
-            batch.sides.lock().all().for_each(Side::renew_pin);
+            batch.latest.lock().renew_pin();
+            batch.sides.lock().all().for_each(|side| side.source.renew_pin());
         }
     }
 
@@ -254,9 +228,7 @@ impl QueryBatch {
         let filters_of = |(_, request): &Member| {
             let request =
                 request.as_ref().ok().filter(|it| is_short(it) && Instant::now() < time.end)?;
-            let plan =
-                Plan::new(request, &self.version, self.as_written, &context_of(request, None))
-                    .ok()?;
+            let plan = Plan::new(request, &self.first.view, &context_of(request, None)).ok()?;
             let (RankBy::Nearest(vector) | RankBy::Fusion(vector)) = plan.ranking else {
                 return None;
             };
@@ -286,8 +258,7 @@ impl QueryBatch {
             }
         }
         let encoding = unattended(async move {
-            let Self { node, table, version, as_written, .. } = &*self;
-            let prompts = Prompts { node, table, version, as_written: *as_written };
+            let prompts = Prompts { node: &self.node, source: &self.first };
             self.prompts.add_vectors(&prompts, unencoded, pass_on).await;
             stream::empty()
         });
@@ -408,35 +379,31 @@ impl QueryBatch {
         shared: Option<&GroupMember>,
     ) -> std::result::Result<Bytes, QueryError> {
         let (node, start) = (&*self.node, Instant::now());
-        let progress = self.start.clone().with_staleness(self.staleness.ms());
+        let progress = self.start.clone().with_staleness(self.first.staleness.ms());
         let deadline = deadline_of(request, start)?;
         let late = |_| ErrorCode::DeadlineExceeded.because("no memory to plan it came in time");
         let memory = timeout_at(deadline, node.admission.reserve_to_plan(request));
         let _memory = memory.await.map_err(late)?;
         let mut answer = loop {
-            let (version, origin) = self.latest.lock().clone();
-            let (as_written, time) = (origin.as_written, start..deadline);
-            let searched = origin.searched(&version);
+            let mut latest = self.latest.lock().clone();
             let mut all = self.sides.lock().clone();
             let mut sides = all.of_query(node, request, deadline).await?;
+            let (searched, time) = (latest.read_as(request.reading.as_ref())?, start..deadline);
             let mut query =
-                subqueries::planned(node, searched, request, &progress, time, &mut sides).await?;
+                subqueries::planned(node, &searched, request, &progress, time, &mut sides).await?;
             query.subqueried.sides.iter().for_each(|side| self.sides.lock().replace(side));
-            let is_alike = origin.root == self.version.name.root && query.as_written == as_written;
+            let is_alike = searched.view == self.first.view;
             (query.shared, query.dispatch.rules.has_origin) = (shared.filter(|_| is_alike), true);
-            let ended = |failure| self.table.refusal(failure, version.snapshot_id(), true);
-            let successor = match query.answer().await {
-                Err(Failure::IndexLost(lost)) => {
-                    Box::pin(origin.successor(node, &self.table, &lost, deadline)).await
-                }
-                answer => break answer.map_err(ended)?,
-            };
-            *self.latest.lock() = successor.map_err(ended)?;
+            match query.answer().await {
+                Ok(answer) => break answer,
+                Err(failure) => latest.recover(node, failure, deadline).await?,
+            }
+            *self.latest.lock() = latest;
         };
         if shared.is_some() && !answer.body.skipped.is_empty() {
             return Err(ErrorCode::Overloaded.because("it may be whole without company"));
         }
-        let age = self.staleness.ms().max(progress.staleness_ms());
+        let age = self.first.staleness.ms().max(progress.staleness_ms());
         (answer.body.index, answer.body.staleness_ms) =
             (Some(index), answer.body.staleness_ms.max(age));
         let is_brief = answer.body.hits.len() <= BRIEF_HITS;
@@ -454,7 +421,7 @@ impl QueryBatch {
         progress: &'a PagingProgress,
         time: std::ops::Range<Instant>,
     ) -> std::result::Result<Query<'a>, QueryError> {
-        Query::new(&self.node, &self.version, request, self.as_written, progress, time)
+        Query::new(&self.node, &self.first.view, request, progress, time)
     }
 
     fn group_time(&self) -> std::ops::Range<Instant> {
@@ -469,7 +436,7 @@ impl QueryBatch {
     ) -> Result<T> {
         let (limit, priority) = (Some(rows as u64), Some(Priority::Bulk));
         let shape = SearchRequest { limit, priority, ..SearchRequest::default() };
-        let (table, deadline) = (&self.version.name.table, Instant::now() + GROUP_PATIENCE);
+        let (table, deadline) = (&self.first.table.name, Instant::now() + GROUP_PATIENCE);
         let run = async {
             self.node.admit(&self.record, table, &shape, deadline).await?.run(Box::pin(work)).await
         };

@@ -8,8 +8,8 @@ use lakepin_cluster::{ClusterKey, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::origin::Origin;
 use super::sides::SideOrigin;
+use super::source::Origin;
 use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::limits;
 use crate::protocol::{Place, RankedRow};

@@ -8,6 +8,7 @@ use tokio::time::{Instant, timeout_at};
 use super::DEFAULT_DEADLINE_MS;
 use crate::api::{ErrorCode, QueryError, SnapshotChoice, TableStatus};
 use crate::follow::FollowedTable;
+use crate::mount::View;
 use crate::node::Node;
 
 impl Node {
@@ -35,9 +36,9 @@ impl Node {
         let pinned = self.pin(&table, Some(&SnapshotChoice::Ref(tag)), deadline).await;
         let version = pinned.map_err(|failure| failure.for_client(true))?;
         version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
-        let mut status = table.status_at(&version);
+        let mut status = table.status_at(&View::written(&version));
         if let Ok(current) = table.served_version() {
-            let schemas = [current.schema(false), version.schema(true)];
+            let schemas = [&*current.root.schema, &version.root.snapshot_schema];
             self.encoders.mark(&table.name, schemas, &mut status.index);
         }
         Ok(status)
@@ -46,7 +47,7 @@ impl Node {
     fn status_of(&self, table: &FollowedTable) -> TableStatus {
         let mut status = table.status();
         if let Ok(current) = table.served_version() {
-            self.encoders.mark(&table.name, [current.schema(false); 2], &mut status.index);
+            self.encoders.mark(&table.name, [&*current.root.schema; 2], &mut status.index);
         }
         status
     }

@@ -22,7 +22,7 @@ use super::trace::Trace;
 use crate::admission::{Use, meter};
 use crate::api::Skipped;
 use crate::failure::{Failure, Result, note_directory_failure};
-use crate::mount::{PartKind, Version};
+use crate::mount::{PartKind, Version, View};
 use crate::node::Node;
 use crate::protocol::{Call, Matching, SegmentTask, Step};
 
@@ -50,6 +50,8 @@ pub struct DispatchRules {
 pub struct Dispatch<'a> {
     pub node: &'a Node,
     pub version: &'a Version,
+    /// The same, with the schema that the query is read with.
+    pub view: &'a View,
     pub rules: DispatchRules,
     pub deadline: Instant,
     /// When a stage that may skip has to end. The others have until the deadline.
@@ -65,15 +67,11 @@ pub struct Dispatch<'a> {
 }
 
 impl<'a> Dispatch<'a> {
-    pub fn new(
-        node: &'a Node,
-        version: &'a Version,
-        rules: DispatchRules,
-        time: Range<Instant>,
-    ) -> Self {
+    pub fn new(node: &'a Node, view: &'a View, rules: DispatchRules, time: Range<Instant>) -> Self {
         Self {
             node,
-            version,
+            version: view,
+            view,
             deadline: time.end,
             partial_until: time.end - ENCODING_RESERVE.min((time.end - time.start) / 10),
             least_wait: (time.end - time.start) / LEAST_SHARE_TO_SKIP,

@@ -5,20 +5,19 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
-use super::sides::{Sides, late};
+use super::pin::late;
+use super::sides::Sides;
+use super::source::{Source, Wanted};
 use super::{Arrival, Attempt, deadline_of};
 use crate::answer::Answer;
 use crate::api::{QueryError, SearchRequest, SnapshotChoice, SnapshotId};
-use crate::follow::{Freshness, Staleness};
 use crate::limits;
-use crate::mount::Version;
 use crate::node::Node;
 
 /// It answers for as long as its files last, even if its snapshot has expired.
 pub struct HeldVersion {
     node: Arc<Node>,
-    table: String,
-    version: Arc<Version>,
+    source: Source,
 }
 
 impl Node {
@@ -30,9 +29,8 @@ impl Node {
     ) -> Result<HeldVersion, QueryError> {
         let deadline = Instant::now() + Duration::from_millis(limits::DEADLINE_MS);
         let found = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
-        let pinned = self.pin(&found, Some(&SnapshotChoice::Exact(snapshot)), deadline).await;
-        let version = pinned.map_err(|failure| failure.for_client(true))?;
-        Ok(HeldVersion { node: self.clone(), table: table.to_owned(), version })
+        let wanted = Wanted { choice: Some(SnapshotChoice::Exact(snapshot)), ..Wanted::default() };
+        Ok(HeldVersion { node: self.clone(), source: wanted.open(self, &found, deadline).await? })
     }
 }
 
@@ -45,22 +43,18 @@ impl HeldVersion {
     ) -> Result<Answer, QueryError> {
         request.check_pairs()?;
         let deadline = deadline_of(&request, arrival.at)?;
-        self.version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
-        let mut sides = Sides::new(arrival.rights, &None, Freshness::default());
+        let mut sides = Sides::new(arrival.rights, Wanted::default());
         sides.begin(&self.node, &[], &request.side_snapshots, deadline).await?;
         let attempt = Attempt {
-            staleness: Staleness::default(),
             node: self.node.clone(),
-            version: self.version.clone(),
+            source: self.source.clone(),
             request: Arc::new(request),
-            as_written: true,
-            tag: None,
             progress: Default::default(),
             sides,
             time: arrival.at..deadline,
         };
-        let answer = timeout_at(deadline, attempt.run(&arrival.record, &self.table, Ok)).await;
-        let (answer, _) = answer.map_err(late)?.map_err(|failure| failure.for_client(true))?;
-        Ok(answer)
+        let answer = attempt.run(&arrival.record, &self.source.table.name, None, Ok);
+        let answer = timeout_at(deadline, answer).await.map_err(late)?;
+        Ok(answer.map_err(|failure| failure.for_client(true))?.0)
     }
 }

@@ -12,11 +12,7 @@ use crate::failure::Result;
 use crate::protocol::{Counting, Matching, SegmentTask, Tally, UsableVectors};
 
 /// What a search of the vector column `field` leaves out of the whole version, if anything.
-pub async fn left_out(
-    dispatch: &Dispatch<'_>,
-    field: i32,
-    as_written: bool,
-) -> Result<Option<LeftOut>> {
+pub async fn left_out(dispatch: &Dispatch<'_>, field: i32) -> Result<Option<LeftOut>> {
     let Dispatch { node, version, .. } = dispatch;
     let Some(length) = version.root.dimensions.get(&field) else { return Ok(None) };
     if version.root.strays.is_empty() {
@@ -31,7 +27,7 @@ pub async fn left_out(
             rows
         }
     };
-    let column = version.schema(as_written).name_by_field_id(field).unwrap_or_default();
+    let column = dispatch.view.schema().name_by_field_id(field).unwrap_or_default();
     let reason = format!(
         "`{column}` is searched by vectors of {length} values, and has another length in {rows} of \
          this snapshot's rows, which no vector finds"

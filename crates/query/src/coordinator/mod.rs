@@ -17,7 +17,6 @@ mod facets;
 mod fetched;
 mod fusion;
 mod held;
-mod kept;
 mod lateness;
 mod left_out;
 mod listing;
@@ -27,7 +26,6 @@ mod named_sides;
 mod nearest;
 mod operating;
 mod ordered;
-mod origin;
 mod page;
 mod pin;
 mod plan;
@@ -43,6 +41,7 @@ mod runs;
 mod scatter;
 mod shared;
 mod sides;
+mod source;
 mod statistics;
 mod stripe_routes;
 mod subqueries;
@@ -62,20 +61,18 @@ use crate::activity::outcomes::count_outcome;
 use crate::activity::{Asks, QueryRecord};
 use crate::admission::Ticket;
 use crate::answer::Answer;
-use crate::api::{ErrorCode, QueryError, SearchRequest, SnapshotChoice};
+use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::failure::Failure;
-use crate::follow::{Freshness, Staleness};
+use crate::follow::Freshness;
 use crate::limits;
-use crate::mount::Version;
 use crate::node::Node;
 use cursor::{Cursor, PagingProgress};
 pub use held::HeldVersion;
-use kept::KeptNames;
-use origin::{Origin, Searched, tag_of};
 use prompt::Prompts;
 use repeats::RepeatedTables;
 pub use sides::Rights;
 use sides::{Side, Sides};
+use source::{Source, Wanted, kept_names};
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
 /// A plan and the calls that carry it take at most this share of the memory that parsing it did.
@@ -115,11 +112,10 @@ impl Node {
         let answer = async {
             request.check_pairs()?;
             let deadline = deadline_of(&request, arrival.at)?;
-            let coordinate = |encode| self.coordinate(table, &request, &arrival, deadline, encode);
-            let refusal = match coordinate(encode.clone()).await {
-                Err(error) if error.code == ErrorCode::BadRequest && request.cursor.is_none() => {
-                    error
-                }
+            let coordinate =
+                |kept, encode| self.coordinate(table, &request, kept, &arrival, deadline, encode);
+            let refusal = match coordinate(Vec::new(), encode.clone()).await {
+                Err(it) if it.code == ErrorCode::BadRequest && request.cursor.is_none() => it,
                 outcome => return outcome,
             };
             let repeated = RepeatedTables::of(table, &request);
@@ -127,7 +123,9 @@ impl Node {
                 return Err(refusal);
             }
             let doubt = Box::pin(repeated.catch_up(self, &arrival.rights, deadline)).await;
-            Box::pin(coordinate(encode)).await.map_err(|error| doubt.cast_on(error))
+            // After an alter, a name may still have the definition that the query was read with.
+            let again = coordinate(kept_names(request.reading.as_ref()), encode);
+            Box::pin(again).await.map_err(|error| doubt.cast_on(error))
         };
         let outcome = tokio::select! {
             biased;
@@ -144,117 +142,57 @@ impl Node {
         self: &Arc<Self>,
         name: &str,
         request: &Arc<SearchRequest>,
+        kept: Vec<String>,
         &Arrival { ref record, at: arrived, ref rights }: &Arrival,
         deadline: Instant,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
         let freshness = freshness_of(request.max_staleness_ms, arrived)?;
-        let deadline_ms = (deadline - arrived).as_millis();
-        let late =
-            || ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
+        let late = || late(arrived..deadline);
         let table =
             timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
         let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
-        let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
-        let encoded = &cursor.as_ref().and_then(|it| it.encoded.clone());
-        let mut sides = Sides::new(rights.clone(), &request.snapshot, freshness);
+        let wanted = Wanted { choice: request.snapshot.clone(), freshness, kept };
+        let mut sides = Sides::new(rights.clone(), wanted.clone());
         sides.repeat(request.reading.as_ref());
         let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
         sides.begin(self, earlier, &request.side_snapshots, deadline).await?;
-        let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
-        let for_client = |failure: Failure| failure.for_client(names_snapshot);
-        let (table, progress, sides) = (&table, &progress, &sides);
-        let run = |version: Arc<Version>, staleness, origin: Option<Origin>, tag, encode| async move {
-            version.check_confines(deadline).await?;
-            let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);
-            let prompts = Prompts { node: self, table, version: &version, as_written };
-            let request = &prompts.encode(request, encoded.as_ref(), deadline).await?;
+        let mut source = match &cursor {
+            Some(cursor) => Box::pin(cursor.origin.resume(self, &table, false, deadline)).await?,
+            None => wanted.open(self, &table, deadline).await?,
+        };
+        let mut set_back = None;
+        loop {
             let attempt = Attempt {
                 node: self.clone(),
-                version,
-                staleness,
+                source: source.clone(),
                 request: request.clone(),
-                as_written,
-                tag,
-                progress: progress.clone().unwrap_or_default(),
+                progress: cursor.as_ref().map(|it| it.progress.clone()).unwrap_or_default(),
                 sides: sides.clone(),
                 time: arrived..deadline,
             };
-            let answer = attempt.run(record, name, encode);
-            let (encoded, continued) = timeout_at(deadline, answer).await.map_err(|_| late())??;
-            if Instant::now() > deadline {
-                return Err(late().into());
-            }
-            for side in continued.iter().flatten() {
-                Box::pin(side.keep(deadline)).await?;
-            }
-            Ok((encoded, continued.is_some()))
-        };
-        while let Some(last) = origin {
-            let outcome = match timeout_at(deadline, table.version(last.root)).await {
-                Ok(Ok(version)) => {
-                    let page = run(
-                        version.clone(),
-                        Staleness::default(),
-                        Some(last.clone()),
-                        last.tag.clone(),
-                        encode.clone(),
-                    )
-                    .await;
-                    page.map(|(encoded, has_cursor)| {
-                        has_cursor.then(|| table.pins.note_page(&version));
-                        encoded
-                    })
-                }
-                Ok(Err(failure)) => Err(failure),
-                Err(_) => return Err(late()),
-            };
-            let ended = |failure| table.refusal(failure, last.snapshot_id, true);
-            let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(ended) };
-            let successor = Box::pin(last.successor(self, table, &lost, deadline)).await;
-            origin = Some(successor.map_err(ended)?.1);
-        }
-        let (mut lost, mut kept, mut set_back) = (None, KeptNames::default(), None);
-        loop {
-            let pinned =
-                kept.pin_after(self, table, request.snapshot.clone(), freshness, lost, deadline);
-            let ((version, staleness), choice) = pinned.await.map_err(for_client)?;
-            match run(version.clone(), staleness, None, tag_of(&choice), encode.clone()).await {
-                // After an alter, a name may still have the definition that the query was read with.
-                Err(Failure::Query(QueryError { code: ErrorCode::BadRequest, .. }))
-                    if kept.0.is_empty() && KeptNames::may_stand_in(request) =>
-                {
-                    kept = KeptNames::of(request.reading.as_ref());
-                }
-                Err(
-                    gone @ (Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_)),
-                ) if !names_snapshot && table.moves_on_from(&version, deadline).await => {
-                    set_back = Some(table.refusal(gone, version.snapshot_id(), false));
-                }
-                Err(failure)
-                    if failure.is_late()
-                        && let Some(QueryError { message, .. }) = set_back =>
-                {
-                    let cause = format!(
-                        "{}, since the query had to start again: {message}",
-                        late().message
-                    );
-                    return Err(ErrorCode::DeadlineExceeded.because(cause));
-                }
-                Err(Failure::IndexLost(_)) if names_snapshot && lost != Some(version.name.root) => {
-                    lost = Some(version.name.root);
-                }
-                outcome => {
-                    // No pin keeps the files of a stale snapshot.
-                    let may_expire = names_snapshot || staleness.ms().is_some();
-                    let (encoded, has_cursor) = outcome
-                        .map_err(|it| table.refusal(it, version.snapshot_id(), may_expire))?;
-                    if names_snapshot && has_cursor {
-                        Box::pin(table.pins.await_pin(&version, deadline)).await?;
+            let encoded = cursor.as_ref().and_then(|it| it.encoded.as_ref());
+            let failure = match attempt.run(record, name, encoded, encode.clone()).await {
+                Ok(_) if Instant::now() > deadline => late().into(),
+                Ok((answer, None)) => return Ok(answer),
+                Ok((answer, Some(sides))) => {
+                    for side in &sides {
+                        Box::pin(side.keep(deadline)).await?;
                     }
-                    return Ok(encoded);
+                    return Box::pin(source.keep(deadline)).await.map(|()| answer);
                 }
+                Err(failure) => failure,
+            };
+            if let Some(QueryError { message, .. }) = set_back.filter(|_| failure.is_late()) {
+                let cause =
+                    format!("{}, since the query had to start again: {message}", late().message);
+                return Err(ErrorCode::DeadlineExceeded.because(cause));
+            }
+            set_back = (!source.is_bound).then(|| source.refusal(failure.clone()));
+            match cursor {
+                Some(_) => Box::pin(source.recover(self, failure, deadline)).await?,
+                None => source = Box::pin(wanted.reopen(self, &source, failure, deadline)).await?,
             }
         }
     }
@@ -272,8 +210,9 @@ impl Node {
     }
 }
 
-fn names_one_snapshot(choice: &Option<SnapshotChoice>) -> bool {
-    !matches!(choice, None | Some(SnapshotChoice::AtLeast(_)))
+fn late(time: Range<Instant>) -> QueryError {
+    let deadline_ms = (time.end - time.start).as_millis();
+    ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"))
 }
 
 fn deadline_of(request: &SearchRequest, arrived: Instant) -> Result<Instant, QueryError> {
@@ -302,31 +241,36 @@ fn freshness_of(max_staleness_ms: Option<u64>, arrived: Instant) -> Result<Fresh
 #[derive(Clone)]
 struct Attempt {
     node: Arc<Node>,
-    version: Arc<Version>,
-    staleness: Staleness,
+    source: Source,
     request: Arc<SearchRequest>,
-    as_written: bool,
-    tag: Option<String>,
     progress: PagingProgress,
     sides: Sides,
     time: Range<Instant>,
 }
 
 impl Attempt {
-    /// Waits for its turn, and gives its [answer](Self::answer). If it outgrows the light lane, it does both again.
+    /// Encodes its prompt unless an `earlier` page has, waits for its turn, and gives its
+    /// [answer](Self::answer). If it outgrows the light lane, it waits and answers again.
     async fn run<T: Send + 'static>(
-        self,
+        mut self,
         record: &QueryRecord,
         table: &str,
+        earlier: Option<&Encoded>,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<(T, Option<Vec<Side>>), Failure> {
+        self.source.view.check_confines(self.time.end).await?;
+        let prompts = Prompts { node: &self.node, source: &self.source };
+        self.request = prompts.encode(&self.request, earlier, self.time.end).await?;
         let (Self { node, request, time, .. }, client) = (&self, record.client());
         let (watch, mut has_outgrown) = (|meter: &_| record.attach(meter), false);
         loop {
-            let turn = node.admission.admit(client, table, request, has_outgrown, time.end, watch);
-            let ticket = turn.await?;
-            let answer = Box::pin(self.clone().answer(encode.clone()));
-            match ticket.run(answer).await {
+            let encode = encode.clone();
+            let answer = async {
+                let turn =
+                    node.admission.admit(client, table, request, has_outgrown, time.end, watch);
+                turn.await?.run(Box::pin(self.clone().answer(encode))).await
+            };
+            match timeout_at(time.end, answer).await.map_err(|_| late(time.clone()))? {
                 Err(Failure::Outgrown) if !has_outgrown => has_outgrown = true,
                 outcome => return outcome,
             }
@@ -338,12 +282,12 @@ impl Attempt {
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
     ) -> Result<(T, Option<Vec<Side>>), Failure> {
-        let Self { node, version, staleness, request, as_written, tag, progress, mut sides, time } =
-            self;
+        let Self { node, source, request, progress, mut sides, time } = self;
+        let staleness = source.staleness;
         let (earlier_ms, head_age_ms) = (progress.staleness_ms(), staleness.ms_at(time.start));
         let progress = progress.with_staleness(staleness.ms());
         let memory = node.admission.reserve_to_plan(&request).await;
-        let searched = Searched { version: &version, as_written, tag: tag.as_deref() };
+        let searched = &source.read_as(request.reading.as_ref())?;
         let mut query =
             subqueries::planned(&node, searched, &request, &progress, time, &mut sides).await?;
         query.subqueried.held = sides.all().cloned().collect();
@@ -352,7 +296,7 @@ impl Attempt {
         let mut answer = query.answer().await?;
         answer.body.staleness_ms = answer.body.staleness_ms.max(staleness.ms()).max(earlier_ms);
         answer.body.head_age_ms = head_age_ms;
-        node.recall.offer(&version, &request, as_written, &answer.body);
+        node.recall.offer(&searched.view, &request, &answer.body);
         let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
         let encoded = node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?;
         Ok((encoded, has_cursor.then_some(sides)))

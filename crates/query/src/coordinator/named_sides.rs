@@ -11,9 +11,9 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::DEFAULT_DEADLINE_MS;
-use super::origin::Searched;
 use super::query::planned_by;
 use super::sides::Sides;
+use super::source::Source;
 use crate::api::{QueryError, SearchRequest, may_read_a_table, parse_body};
 use crate::limits::SIDE_TABLES;
 use crate::node::Node;
@@ -23,7 +23,7 @@ use crate::node::Node;
 pub async fn pin_for_batch(
     node: &Node,
     queries: &[Box<RawValue>],
-    searched: Searched<'_>,
+    searched: &Source,
     sides: &mut Sides,
     deadline: Instant,
 ) -> Result<(), QueryError> {
@@ -39,7 +39,7 @@ pub async fn pin_for_batch(
 pub async fn pin_for_one(
     node: &Node,
     request: &SearchRequest,
-    searched: Searched<'_>,
+    searched: &Source,
     sides: &mut Sides,
     deadline: Instant,
 ) -> Result<(), QueryError> {
@@ -82,7 +82,7 @@ impl Named {
     async fn pin(
         self,
         node: &Node,
-        searched: Searched<'_>,
+        searched: &Source,
         sides: &mut Sides,
         deadline: Instant,
     ) -> Result<(), QueryError> {

@@ -40,7 +40,7 @@ impl ExactRanking<'_> {
         progress: &PagingProgress,
         order: Option<&Order>,
     ) -> Result<HitPage> {
-        let columns = Selection { fields: plan.select.clone(), as_written: fetcher.as_written };
+        let columns = self.dispatch.view.selection(plan.select.clone());
         let selection = (!columns.fields.is_empty()).then(|| columns.clone());
         let (mut ranked, rest) =
             self.ordered_rows(&plan.matching, order, progress, plan.limit, selection).await?;

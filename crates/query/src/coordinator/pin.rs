@@ -261,6 +261,10 @@ pub(super) async fn unless_outage<T>(
     }
 }
 
+pub(super) fn late(_: tokio::time::error::Elapsed) -> QueryError {
+    ErrorCode::DeadlineExceeded.because("no answer within the deadline")
+}
+
 /// Nobody knows yet which snapshot will be the head at a later time. The table's `last_commit` shows
 /// how late it is at least, also to a node whose clock is behind.
 fn check_past(time: DateTime<Utc>, last_commit: Option<DateTime<Utc>>) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::api::{
     Combine, ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch,
 };
 use crate::limits;
-use crate::mount::Version;
+use crate::mount::View;
 use crate::protocol::{Matching, Order, UsableVectors};
 
 type Result<T> = std::result::Result<T, QueryError>;
@@ -62,19 +62,14 @@ pub struct VectorPlan {
 
 impl Plan {
     /// The request's pairs of fields have been checked. It is refused while a subquery has no result in `context`.
-    pub fn new(
-        request: &SearchRequest,
-        version: &Version,
-        as_written: bool,
-        context: &Context,
-    ) -> Result<Self> {
-        let names = Names::new(version, as_written, context);
+    pub fn new(request: &SearchRequest, view: &View, context: &Context) -> Result<Self> {
+        let names = Names::new(view, context);
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
             filter: filter.map(|filter| names.predicate("filter", filter)).transpose()?,
             text: request.text.as_ref().map(|text| names.text(text)).transpose()?,
-            vector: vector.as_ref().map(|it| UsableVectors::of(&version.root, it.column.field)),
+            vector: vector.as_ref().map(|it| UsableVectors::of(&view.root, it.column.field)),
             either: request.rank.is_some(),
             ..Matching::default()
         };
@@ -102,7 +97,7 @@ impl Plan {
             limit,
             select: match &request.select {
                 Some(select) => names.select(select)?,
-                None => version.default_fields(as_written),
+                None => view.default_fields(),
             },
             distinct_by: request
                 .distinct_by
@@ -160,16 +155,10 @@ struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    fn new(version: &'a Version, as_written: bool, context: &'a Context) -> Self {
-        let (schema, columns) = (version.schema(as_written), version.columns(as_written));
-        let declared =
-            version.root.declared_as_written.as_ref().filter(|_| as_written).unwrap_or(columns);
-        let defaults = match &version.root.defaults {
-            Some(defaults) if as_written => &defaults.as_written,
-            Some(defaults) => &defaults.as_served,
-            None => declared,
-        };
-        Self { root: &version.root, schema, columns, declared, defaults, context }
+    fn new(view: &'a View, context: &'a Context) -> Self {
+        let (declared, defaults) = (view.declared_columns(), view.default_columns());
+        let (root, schema, columns) = (&view.root, view.schema(), view.columns());
+        Self { root, schema, columns, declared, defaults, context }
     }
 
     fn vector_column(&self, search: &VectorSearch) -> Result<VectorColumn> {
@@ -356,22 +345,17 @@ impl<'a> Names<'a> {
 }
 
 /// The column that `search` ranks by.
-pub fn vector_column(
-    search: &VectorSearch,
-    version: &Version,
-    as_written: bool,
-) -> Result<VectorColumn> {
-    Names::new(version, as_written, &Context::at(Utc::now())).vector_column(search)
+pub fn vector_column(search: &VectorSearch, view: &View) -> Result<VectorColumn> {
+    Names::new(view, &Context::at(Utc::now())).vector_column(search)
 }
 
 /// Says why `column` cannot be searched by `values`, if it cannot.
 pub fn check_values(
     values: &[f32],
     column: VectorColumn,
-    version: &Version,
-    as_written: bool,
+    view: &View,
 ) -> std::result::Result<(), String> {
-    Names::new(version, as_written, &Context::at(Utc::now())).check_values(values, column)
+    Names::new(view, &Context::at(Utc::now())).check_values(values, column)
 }
 
 /// `fixed_now` is what `now()` stood for on an earlier page.

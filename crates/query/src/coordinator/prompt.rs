@@ -14,11 +14,11 @@ use tokio::time::Instant;
 
 use super::deadline_of;
 use super::plan::{bad, check_values, vector_column};
-use super::reading::is_as_written;
+use super::reading::view_for;
+use super::source::Source;
 use crate::api::{Encoded, ErrorCode, Note, QueryError, SearchRequest};
 use crate::encoder::{Encoder, Input};
-use crate::follow::FollowedTable;
-use crate::mount::Version;
+use crate::mount::View;
 use crate::node::Node;
 
 /// A batch's groups together leave half of an encoder's calls to other queries.
@@ -27,9 +27,7 @@ const PROMPTS_AT_ONCE: usize = 2;
 /// What the prompts of a query or a batch are encoded for.
 pub struct Prompts<'a> {
     pub node: &'a Node,
-    pub table: &'a FollowedTable,
-    pub version: &'a Version,
-    pub as_written: bool,
+    pub source: &'a Source,
 }
 
 impl Prompts<'_> {
@@ -56,19 +54,19 @@ impl Prompts<'_> {
         earlier: Option<&Encoded>,
         deadline: Instant,
     ) -> Result<Option<Encoded>, QueryError> {
-        let as_written = is_as_written(request, self.version, self.as_written)?;
+        let view = &view_for(request.reading.as_ref(), &self.source.view)?;
         let Some(search) = &request.vector else { return Ok(None) };
         let Some(input) = Input::of(search) else { return Ok(None) };
-        let column = vector_column(search, self.version, as_written)?;
+        let column = vector_column(search, view)?;
         let digest = input.digest(column.field);
         let noted = request.reading.as_ref().and_then(|it| Encoded::parse(it.note(Note::Encoded)?));
         let encoded = match earlier.cloned().or(noted).filter(|it| it.input == digest) {
             Some(encoded) => encoded,
             None => {
-                let encoder = self.encoder(input, column, as_written)?;
+                let encoder = self.encoder(input, column, view)?;
                 let text = self.node.compute(input.is_small(), || input.for_encoder()).await?;
                 let (values, model) = encoder.encode(input, text, deadline).await?;
-                check_values(&values, column, self.version, as_written).map_err(|cause| {
+                check_values(&values, column, view).map_err(|cause| {
                     encoder.misconfigured(format!("gave a vector that does not fit ({cause})"))
                 })?;
                 Encoded { input: digest, values, model }
@@ -82,17 +80,16 @@ impl Prompts<'_> {
         &self,
         input: Input<'_>,
         column: VectorColumn,
-        as_written: bool,
+        view: &View,
     ) -> Result<&Encoder, QueryError> {
-        let (table, current) = (&self.table.name, self.table.served_version()?);
-        let encoders = self.node.encoders.of(table, current.schema(false)).collect_vec();
+        let (table, current) = (&self.source.table.name, self.source.table.served_version()?);
+        let encoders = self.node.encoders.of(table, &current.root.schema).collect_vec();
         if let Some((_, encoder)) = encoders.iter().find(|(field, _)| *field == column.field) {
             return Ok(encoder);
         }
-        let name =
-            self.version.schema(as_written).name_by_field_id(column.field).unwrap_or_default();
+        let name = view.schema().name_by_field_id(column.field).unwrap_or_default();
         let others = encoders.iter().map(|(_, it)| format!("`{}`", it.column())).join(", ");
-        let cause = match current.schema(false).name_by_field_id(column.field) {
+        let cause = match current.root.schema.name_by_field_id(column.field) {
             None => format!("this snapshot's `{name}` has been dropped since, and has no encoder"),
             Some(now) if others.is_empty() => format!(
                 "`{name}` has no encoder: start the nodes with `--encoder {table}:{now}=URL`"

@@ -18,17 +18,16 @@ use super::dispatch::{Dispatch, DispatchRules};
 use super::examples::ExampleFinder;
 use super::facets::MatchCounter;
 use super::fusion::{FusedRanking, fusion_window};
-use super::kept::KeptNames;
 use super::left_out::left_out;
 use super::nearest::NearestRanking;
 use super::ordered::ExactRanking;
-use super::origin::Origin;
 use super::page::{HitPage, Rest};
 use super::plan::{Plan, RankBy, context_of, is_short};
-use super::reading::{is_as_written, reading_of};
+use super::reading::reading_of;
 use super::rows::RowFetcher;
 use super::shared::GroupMember;
 use super::sides::{Side, names_of};
+use super::source::{Origin, kept_names};
 use super::tallies::TallyCollector;
 use super::within::{WithinDistance, needs_all_within};
 use crate::admission::Use;
@@ -36,13 +35,12 @@ use crate::answer::Answer;
 use crate::api::{AnswerBody, ErrorCode, LeftOut, Note, QueryError, Reading, SearchRequest};
 use crate::failure::Result;
 use crate::key_lists::HeldList;
-use crate::mount::Version;
+use crate::mount::View;
 use crate::node::Node;
 
 pub struct Query<'a> {
     pub dispatch: Dispatch<'a>,
     pub request: &'a SearchRequest,
-    pub as_written: bool,
     pub plan: Plan,
     /// The tag or branch that the first page asked for.
     pub tag: Option<String>,
@@ -71,7 +69,7 @@ pub struct Subqueried {
 impl Subqueried {
     /// The sides that the next page must have.
     pub fn for_next_page(&self) -> impl Iterator<Item = &Side> {
-        self.sides.iter().chain(&self.held).unique_by(|side| &side.origin.table)
+        self.sides.iter().chain(&self.held).unique_by(|side| side.table())
     }
 }
 
@@ -91,32 +89,29 @@ pub fn planned_by<T>(
 }
 
 impl<'a> Query<'a> {
-    /// It refuses a request that has a subquery.
+    /// It refuses a request that has a subquery. The `view` is the one for the request's `reading`.
     pub fn new(
         node: &'a Node,
-        version: &'a Version,
+        view: &'a View,
         request: &'a SearchRequest,
-        as_written: bool,
         progress: &'a PagingProgress,
         time: Range<Instant>,
     ) -> std::result::Result<Self, QueryError> {
         let context = context_of(request, progress.now);
-        Self::within(&context, node, version, request, as_written, progress, time)
+        Self::within(&context, node, view, request, progress, time)
     }
 
     /// The same with the results of subqueries that a `context` has.
     pub fn within(
         context: &Context,
         node: &'a Node,
-        version: &'a Version,
+        view: &'a View,
         request: &'a SearchRequest,
-        as_written: bool,
         progress: &'a PagingProgress,
         time: Range<Instant>,
     ) -> std::result::Result<Self, QueryError> {
-        let as_written = is_as_written(request, version, as_written)?;
-        let plan = planned_by(time.end, || Plan::new(request, version, as_written, context))??;
-        let reading = reading_of(&plan, request, version, as_written)?;
+        let plan = planned_by(time.end, || Plan::new(request, view, context))??;
+        let reading = reading_of(&plan, request, view)?;
         let rules = DispatchRules {
             is_short: is_short(request),
             is_explained: request.explain,
@@ -125,9 +120,8 @@ impl<'a> Query<'a> {
             has_origin: request.cursor.is_some(),
         };
         Ok(Self {
-            dispatch: Dispatch::new(node, version, rules, time),
+            dispatch: Dispatch::new(node, view, rules, time),
             request,
-            as_written,
             plan,
             tag: None,
             shared: None,
@@ -162,15 +156,15 @@ impl<'a> Query<'a> {
             tokio::try_join!(found, self.left_out())?;
         memory.extend(counted.memory);
         let about = self.about();
-        let Self { dispatch: Dispatch { node, version, .. }, request, as_written, .. } = self;
+        let Self { dispatch: Dispatch { node, version, view, .. }, request, .. } = self;
         let of_sides = about.staleness_ms.map(|ms| (ms, chrono::Utc::now()));
         let cursor = |progress: PagingProgress| {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
             let staleness = progress.staleness.into_iter().chain(of_sides).max();
             let now = self.plan.now.or(self.progress.now);
             let progress = PagingProgress { now, staleness, ..progress };
-            let origin = Origin::new(version, as_written, self.tag.clone());
-            let sides = self.subqueried.for_next_page().map(|side| side.origin.clone()).collect();
+            let origin = Origin::new(view, self.tag.clone());
+            let sides = self.subqueried.for_next_page().map(|side| side.origin()).collect();
             let cursor =
                 Cursor { origin, sides, snapshot, progress, encoded: request.encoded().cloned() };
             cursor.encode(node.cluster.key(), &version.name.table, request)
@@ -199,19 +193,23 @@ impl<'a> Query<'a> {
 
     /// The parts of an answer that tell how the query was read, and on which snapshot.
     pub fn about(&self) -> AnswerBody {
-        let Self { dispatch: Dispatch { version, .. }, request, as_written, .. } = *self;
+        let Self { dispatch: Dispatch { view, .. }, request, .. } = *self;
         let window = matches!(self.plan.ranking, RankBy::Fusion(_)).then(|| self.fusion_window());
         let (reading, sides) = (self.reading.clone(), &self.subqueried.sides);
-        let refs = self.tag.clone().into_iter().chain(sides.iter().filter_map(Side::tag));
+        let refs = self
+            .tag
+            .clone()
+            .into_iter()
+            .chain(sides.iter().filter_map(|side| side.source.tag.clone()));
         let reading = reading
-            .with_note(Note::Ref, refs.chain(KeptNames::of(request.reading.as_ref()).0).unique())
+            .with_note(Note::Ref, refs.chain(kept_names(request.reading.as_ref())).unique())
             .with_note(Note::Window, window)
             .with_note(Note::Side, sides.iter().map(Side::note));
         AnswerBody {
             side_snapshots: names_of(sides),
-            staleness_ms: sides.iter().filter_map(|side| side.staleness.ms()).max(),
-            snapshot: version.snapshot_name(as_written),
-            index_id: version.index_id(),
+            staleness_ms: sides.iter().filter_map(|side| side.source.staleness.ms()).max(),
+            snapshot: view.snapshot_name(),
+            index_id: view.index_id(),
             model: request.encoded().map(|it| it.model.clone()),
             now: self.plan.now,
             reading: Some(reading.with_note(Note::Encoded, request.encoded())),
@@ -222,7 +220,7 @@ impl<'a> Query<'a> {
     /// The rows that its vector cannot rank, since theirs have another length.
     pub async fn left_out(&self) -> Result<Option<LeftOut>> {
         let Some(vectors) = self.plan.matching.vector else { return Ok(None) };
-        left_out(&self.dispatch, vectors.field, self.as_written).await
+        left_out(&self.dispatch, vectors.field).await
     }
 
     /// Each way is boxed, or every query would copy a future that has room for the largest.
@@ -258,7 +256,6 @@ impl Query<'_> {
             shared: self.shared,
             examples: &self.examples,
             limit: self.plan.limit,
-            as_written: self.as_written,
             is_bulk: self.request.is_bulk(),
         }
     }

@@ -5,30 +5,26 @@ use itertools::Itertools;
 
 use super::plan::{Plan, RankBy, bad};
 use crate::api::{Note, QueryError, Reading, SearchRequest, SearchedColumn};
-use crate::mount::Version;
+use crate::mount::View;
 
-/// Whether `request` is read with the snapshot's own schema. It is as `usual`, unless it names one.
-pub fn is_as_written(
-    request: &SearchRequest,
-    version: &Version,
-    usual: bool,
-) -> Result<bool, QueryError> {
-    let Some(earlier) = &request.reading else { return Ok(usual) };
-    let (schema_id, now) = (earlier.schema_id, |as_written| version.reading(as_written));
-    let has_id = |as_written: &bool| now(*as_written).schema_id == schema_id;
-    let differs = |note, as_written| {
-        earlier.note(note).is_some_and(|noted| Some(noted) != now(as_written).note(note))
+/// How a request sees a version. That is the `usual` view, unless it sends back an `earlier` reading.
+pub fn view_for(earlier: Option<&Reading>, usual: &View) -> Result<View, QueryError> {
+    let Some(earlier) = earlier else { return Ok(usual.clone()) };
+    let (schema_id, id_of) = (earlier.schema_id, |view: &View| view.reading().schema_id);
+    let differs = |note, view: &View| {
+        earlier.note(note).is_some_and(|noted| Some(noted) != view.reading().note(note))
     };
-    let cause = match [usual, !usual].into_iter().find(has_id) {
-        Some(it) if differs(Note::Columns, it) => {
+    let cause = match usual.and_other().into_iter().find(|view| id_of(view) == schema_id) {
+        Some(view) if differs(Note::Columns, &view) => {
             format!("schema {schema_id}, which the query was read with, now has other ones")
         }
-        Some(it) if differs(Note::NameMapping, it) => {
+        Some(view) if differs(Note::NameMapping, &view) => {
             "the name mapping now finds them by other names in imported files".to_owned()
         }
-        Some(as_written) => return Ok(as_written),
+        Some(view) => return Ok(view),
         None => {
-            let known = [true, false].map(|it| now(it).schema_id).into_iter().dedup().join(" or ");
+            let views = View::written(&usual.version).and_other();
+            let known = views.iter().map(id_of).dedup().join(" or ");
             format!(
                 "the query was read with schema {schema_id}, and this snapshot can now be read only \
                  with schema {known}"
@@ -42,17 +38,16 @@ pub fn is_as_written(
 pub fn reading_of(
     plan: &Plan,
     request: &SearchRequest,
-    version: &Version,
-    as_written: bool,
+    view: &View,
 ) -> Result<Reading, QueryError> {
-    let schema = version.schema(as_written);
-    let mut reading = version.reading(as_written).clone();
+    let schema = view.schema();
+    let mut reading = view.reading().clone();
     if let RankBy::Nearest(vector) | RankBy::Fusion(vector) = &plan.ranking {
         let (field, by) = (vector.column.field, vector.column.metric.to_string());
         reading.vector.push(SearchedColumn { field, by });
     }
     for searched in plan.matching.text.iter().flat_map(|text| text.columns()) {
-        let column = version.root.columns.texts.iter().find(|it| it.field == searched.field);
+        let column = view.root.columns.texts.iter().find(|it| it.field == searched.field);
         let by = column.map(|column| column.analyzer.to_string()).unwrap_or_default();
         reading.add_text_column(SearchedColumn { field: searched.field, by });
     }

@@ -52,7 +52,7 @@ impl Node {
         loop {
             sleep(pause).await;
             let (node, sample) = (self.clone(), self.recall.next(period, nodes).await);
-            let table = sample.version.name.table.clone();
+            let table = sample.view.name.table.clone();
             let owed = misses_owed.remove(&table).unwrap_or(0);
             let mut rerun = Rerun { node, sample, earned_pause: Duration::ZERO, misses_owed: owed };
             let (outcome, rerun) =
@@ -77,7 +77,7 @@ struct Rerun {
 
 impl Rerun {
     async fn measure(&mut self) -> Result<&'static str> {
-        let SampledQuery { version, request, scores, .. } = self.sample.clone();
+        let SampledQuery { view, request, scores, .. } = self.sample.clone();
         if self.node.admission.is_busy() {
             return Ok("busy");
         }
@@ -95,7 +95,7 @@ impl Rerun {
             let matching_rows = self.run(&counting, None).await?.body.count.unwrap_or(u64::MAX);
             share = self.affordable_share(matching_rows)?;
         }
-        let drawn = (share < 1.0).then(|| draw_segments(&version.root, share));
+        let drawn = (share < 1.0).then(|| draw_segments(&view.root, share));
         // The best row of a group in some segments may be beaten by one in the others.
         if drawn.as_ref().is_some_and(|it| it.is_empty() || request.distinct_by.is_some()) {
             return Ok("too_large");
@@ -105,7 +105,7 @@ impl Rerun {
         let RecallComparison { expected, missed } = compare(&scores, &best, limit, drawn.is_some());
         let missed = self.misses_owed + missed;
         self.misses_owed = missed.saturating_sub(expected);
-        count_recall(&version.name.table, expected.saturating_sub(missed), expected);
+        count_recall(&view.name.table, expected.saturating_sub(missed), expected);
         // The sample itself is counted, whatever becomes of this.
         _ = self.seek_new_row().await;
         Ok("measured")
@@ -114,13 +114,13 @@ impl Rerun {
     /// Searches the table with the vector of a row of a small segment, and counts the hits in that segment.
     /// The row is the one that is nearest to the sample's query.
     async fn seek_new_row(&mut self) -> Result<()> {
-        let SampledQuery { version, request, as_written, .. } = self.sample.clone();
-        let (root, field) = (&version.root, self.field()?);
+        let SampledQuery { view, request, .. } = self.sample.clone();
+        let (root, field) = (&view.root, self.field()?);
         let all_rows: f64 = root.segments.iter().map(|entry| f64::from(entry.rows)).sum();
         let most_rows = self.affordable_share(u64::MAX)? * all_rows;
         let mut segments = smallest_segments(root);
         segments.retain(|index| f64::from(root.segments[*index as usize].rows) <= most_rows);
-        let column = field.and_then(|field| version.schema(as_written).name_by_field_id(field));
+        let column = field.and_then(|field| view.schema().name_by_field_id(field));
         let (Some(segment), Some(column)) = (fastrand::choice(segments), column) else {
             return Ok(());
         };
@@ -145,14 +145,14 @@ impl Rerun {
         let merged = answered.iter().merge_join_by(&best, |a, b| a.total_cmp(b));
         let due = merged.take(limits::DEFAULT_HITS).filter(|it| it.has_right()).collect_vec();
         let found = due.iter().filter(|it| it.is_both()).count();
-        count_new_rows(&version.name.table, found as u64, due.len() as u64);
+        count_new_rows(&view.name.table, found as u64, due.len() as u64);
         Ok(())
     }
 
     /// The vector column that the sample's query ranks by.
     fn field(&self) -> Result<Option<i32>> {
-        let SampledQuery { version, request, as_written, .. } = &self.sample;
-        Ok(match Plan::new(request, version, *as_written, &context_of(request, None))?.ranking {
+        let SampledQuery { view, request, .. } = &self.sample;
+        Ok(match Plan::new(request, view, &context_of(request, None))?.ranking {
             RankBy::Nearest(vector) => Some(vector.column.field),
             _ => None,
         })
@@ -161,14 +161,13 @@ impl Rerun {
     /// How much of an exhaustive search of this many rows, each in its own cell, the nodes can bear.
     fn affordable_share(&self, matching_rows: u64) -> Result<f64> {
         let Some(field) = self.field()? else { return Ok(0.0) };
-        let (root, cache) = (&self.sample.version.root, &self.node.cache);
+        let (root, cache) = (&self.sample.view.root, &self.node.cache);
         let dimensions = root.dimensions.get(&field).copied().unwrap_or(0) as u64;
         let all_rows: u64 = root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let rows = matching_rows.saturating_mul(USUAL_CELL_ROWS).min(all_rows);
         let read_bytes = (root.index_bytes / all_rows.max(1)).saturating_mul(rows);
         let nodes =
-            self.sample.version.placement(PartKind::Segment).width().min(root.segments.len())
-                as u64;
+            self.sample.view.placement(PartKind::Segment).width().min(root.segments.len()) as u64;
         let disk_share =
             nodes * cache.disk_capacity() / 2 / self.node.tables.all().len().max(1) as u64;
         let budgets = [
@@ -189,10 +188,10 @@ impl Rerun {
     }
 
     async fn run(&mut self, request: &SearchRequest, sampled: Option<&RowSet>) -> Result<Answer> {
-        let (SampledQuery { version, as_written, .. }, now) = (&self.sample, Instant::now());
+        let (SampledQuery { view, .. }, now) = (&self.sample, Instant::now());
         let (time, start) =
             (now..now + Duration::from_millis(limits::DEADLINE_MS), PagingProgress::default());
-        let mut query = Query::new(&self.node, version, request, *as_written, &start, time)?;
+        let mut query = Query::new(&self.node, view, request, &start, time)?;
         query.sampled = sampled;
         let answer = query.answer().await;
         // What a failed search cost is unknown, so it is charged a core for all of its time.

@@ -12,18 +12,16 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::is_same_now;
-use super::origin::tag_of;
 use super::plan::bad;
-use super::reading::is_as_written;
+use super::reading::view_for;
 use super::repeats::RepeatedTables;
 use super::sides::{Rights, SideOrigin, Sides};
-use crate::api::{
-    BatchRequest, ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId,
-};
+use super::source::Source;
+use crate::api::{BatchRequest, ErrorCode, QueryError, Reading, SnapshotChoice, SnapshotId};
 use crate::failure::{Failure, Result};
 use crate::follow::FollowedTable;
 use crate::limits::DEFAULT_STALENESS_MS;
-use crate::mount::Version;
+use crate::mount::{Version, View};
 use crate::node::Node;
 
 const PURPOSE: &[u8] = b"resume";
@@ -65,13 +63,12 @@ type SignedSides = (Vec<SideOrigin>, Signature);
 impl Resume {
     pub fn new(
         node: &Node,
-        version: &Version,
+        Source { view, tag, .. }: &Source,
         (choice, max_staleness_ms): (Option<SnapshotChoice>, Option<u64>),
-        as_written: bool,
         now: DateTime<Utc>,
     ) -> Self {
-        let (tag, reading) = (tag_of(&choice), version.reading(as_written).clone());
-        let (snapshot_id, root) = (version.snapshot_id(), version.name.root);
+        let (tag, reading) = (tag.clone(), view.reading().clone());
+        let (snapshot_id, root) = (view.snapshot_id(), view.name.root);
         let signature = signature_of(node, root).into();
         let asked = Some((ObjectId::derived(to_bytes(&choice)), max_staleness_ms));
         let as_of = if let Some(SnapshotChoice::AsOf(time)) = choice { Some(time) } else { None };
@@ -83,7 +80,7 @@ impl Resume {
             as_of,
             asked,
             reading,
-            searched: searched(version),
+            searched: searched(view),
             now,
             sides: None,
             own_sides: None,
@@ -147,25 +144,26 @@ impl Resume {
         (!is_same_snapshot).then_some("snapshot").or(is_stricter.then_some("max_staleness_ms"))
     }
 
-    /// The batch's version, and whether it is read with the snapshot's own schema.
+    /// What the batch reads of its `table`.
     pub async fn pin(
         &self,
         node: &Node,
         table: &Arc<FollowedTable>,
         rights: &Rights,
         deadline: Instant,
-    ) -> Result<(Arc<Version>, bool)> {
-        match self.pin_as_known(node, table, deadline).await {
-            Err(Failure::Query(error)) if error.code == ErrorCode::BadRequest => {}
-            pinned => return pinned,
+    ) -> std::result::Result<Source, QueryError> {
+        let pin = async || {
+            let source = self.pin_as_known(node, table, deadline).await;
+            source.map_err(|failure| table.refusal(failure, self.snapshot_id, true))
+        };
+        match pin().await {
+            Err(error) if error.code == ErrorCode::BadRequest => {}
+            source => return source,
         }
         let mut repeated = RepeatedTables::default();
         repeated.add(&table.name, Some(&self.reading), &Default::default());
         let doubt = repeated.catch_up(node, rights, deadline).await;
-        self.pin_as_known(node, table, deadline).await.map_err(|failure| match failure {
-            Failure::Query(error) => doubt.cast_on(error).into(),
-            failure => failure,
-        })
+        pin().await.map_err(|error| doubt.cast_on(error))
     }
 
     async fn pin_as_known(
@@ -173,7 +171,7 @@ impl Resume {
         node: &Node,
         table: &Arc<FollowedTable>,
         deadline: Instant,
-    ) -> Result<(Arc<Version>, bool)> {
+    ) -> Result<Source> {
         let is_alike = |version: &Version| {
             (version.snapshot_id(), searched(version)) == (self.snapshot_id, self.searched)
         };
@@ -197,9 +195,8 @@ impl Resume {
             let cause = "the index was altered during the batch: run it again, or on a kept name";
             return Err(bad("resume", cause).into());
         }
-        let reader = SearchRequest { reading: Some(self.reading.clone()), ..Default::default() };
-        let as_written = is_as_written(&reader, &version, true)?;
-        Ok((version, as_written))
+        let view = view_for(Some(&self.reading), &View::written(&version))?;
+        Ok(Source::found_before(table, view, self.tag.clone()))
     }
 
     /// The snapshot's version or, once the table has forgotten the snapshot, the first one.

@@ -45,7 +45,6 @@ pub struct RowFetcher<'a> {
     pub examples: &'a OnceLock<Vec<Address>>,
     /// The hits that the query asks for.
     pub limit: usize,
-    pub as_written: bool,
     pub is_bulk: bool,
 }
 
@@ -59,7 +58,7 @@ impl RowFetcher<'_> {
             return Ok(rows);
         }
         let _turn = OptionFuture::from(self.shared.map(GroupMember::turn_to_fetch_alone)).await;
-        let columns = Selection { fields, as_written: self.as_written };
+        let columns = self.dispatch.view.selection(fields);
         let mut rows = FetchedRows::empty(self.dispatch.version, &columns)?;
         if columns.fields.is_empty() {
             rows.add_without_fields(addresses);

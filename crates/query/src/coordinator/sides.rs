@@ -11,18 +11,16 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::kept::KeptNames;
-use super::origin::{Origin, Searched, tag_of};
+use super::pin::late;
 use super::plan::bad;
-use super::reading::is_as_written;
+use super::source::{Origin, Source, Wanted, kept_names};
 use crate::api::{
-    ErrorCode, Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots,
+    Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots,
     SnapshotChoice, SnapshotName,
 };
-use crate::failure::{Failure, Result};
-use crate::follow::{FollowedTable, Freshness, Staleness};
+use crate::failure::Result;
+use crate::follow::FollowedTable;
 use crate::limits::SIDE_TABLES;
-use crate::mount::Version;
 use crate::node::Node;
 
 type SideOutcome<T> = std::result::Result<T, QueryError>;
@@ -51,11 +49,11 @@ type Check = dyn Fn(&str) -> SideOutcome<()> + Send + Sync;
 /// One version of a table that a subquery reads.
 #[derive(Clone)]
 pub struct Side {
-    table: Arc<FollowedTable>,
-    pub version: Arc<Version>,
-    pub origin: SideOrigin,
-    pub staleness: Staleness,
-    found: HowFound,
+    pub source: Source,
+    /// A digest of the choice that it was found for, if a request made one.
+    chosen: Option<u64>,
+    /// Whether it is whatever version the query itself searches.
+    is_searched: bool,
 }
 
 /// What a cursor or a batch remembers of a [`Side`].
@@ -69,23 +67,12 @@ pub struct SideOrigin {
     pub chosen: Option<u64>,
 }
 
-#[derive(Clone, Copy)]
-enum HowFound {
-    /// It is whatever version the query itself searches.
-    AsSearched,
-    AsHead,
-    ByName,
-    ByOrigin,
-}
-
 /// The sides that a query or a batch has pinned so far, and the way to further ones.
 #[derive(Clone)]
 pub struct Sides {
     rights: Rights,
     /// How the request chooses the snapshot of the table that it searches.
-    searched: Option<SnapshotChoice>,
-    freshness: Freshness,
-    kept: KeptNames,
+    searched: Wanted,
     /// By each name under which a table was asked for.
     pinned: Vec<PinnedSide>,
     /// How many more it may pin.
@@ -102,15 +89,14 @@ struct PinnedSide {
 }
 
 impl Sides {
-    /// For a request that chooses this `snapshot` of the searched table.
-    pub fn new(rights: Rights, snapshot: &Option<SnapshotChoice>, freshness: Freshness) -> Self {
-        let (kept, pinned) = Default::default();
-        Self { rights, searched: snapshot.clone(), freshness, kept, pinned, room: SIDE_TABLES }
+    /// For a request that wants this of the `searched` table.
+    pub fn new(rights: Rights, searched: Wanted) -> Self {
+        Self { rights, searched, pinned: Vec::new(), room: SIDE_TABLES }
     }
 
     /// Goes on for a query that sends this `reading` back.
     pub fn repeat(&mut self, reading: Option<&Reading>) {
-        self.kept = KeptNames::of(reading);
+        self.searched.kept = kept_names(reading);
     }
 
     /// Pins the versions that earlier pages or requests have read, and then the `chosen` ones.
@@ -147,8 +133,9 @@ impl Sides {
         deadline: Instant,
     ) -> SideOutcome<Side> {
         let table = self.table(node, &origin.table, deadline).await?;
-        let side = Side::resume(node, table, origin.clone(), deadline).await;
-        side.map_err(|failure| of_side(&origin.table, failure))
+        let source = origin.version.resume(node, &table, origin.is_empty, deadline).await;
+        let source = source.map_err(|error| of_side(&origin.table, error))?;
+        Ok(Side { source, chosen: origin.chosen, is_searched: false })
     }
 
     /// The version of the table of this `name`. The table that is `searched` has that one, unless the
@@ -157,7 +144,7 @@ impl Sides {
         &mut self,
         node: &Node,
         name: &str,
-        searched: Searched<'_>,
+        searched: &Source,
         deadline: Instant,
     ) -> SideOutcome<Side> {
         self.pin(node, name, WantedSide::Usual(searched), deadline).await
@@ -179,8 +166,7 @@ impl Sides {
                 Box::pin(self.pin(node, name, WantedSide::Own(choice), deadline)).await?,
             ));
         }
-        let is_chosen =
-            |side: &Side| own.iter().any(|(_, it)| it.origin.table == side.origin.table);
+        let is_chosen = |side: &Side| own.iter().any(|(_, it)| it.table() == side.table());
         let mut pinned: Vec<_> = (own.iter())
             .map(|(name, side)| PinnedSide {
                 name: name.to_string(),
@@ -196,7 +182,7 @@ impl Sides {
     /// Goes on with `side`, which has taken the place of another version of its snapshot.
     pub fn replace(&mut self, side: &Side) {
         let all = self.pinned.iter_mut().flat_map(|it| &mut it.side);
-        all.filter(|it| it.origin.is_replaced_by(&side.origin)).for_each(|it| *it = side.clone());
+        all.filter(|it| it.identity() == side.identity()).for_each(|it| *it = side.clone());
     }
 
     /// Refuses a table that the sender may not search, or no longer.
@@ -213,8 +199,8 @@ impl Sides {
     pub fn origins(&self) -> [Vec<SideOrigin>; 2] {
         [false, true].map(|is_own| {
             let pinned = self.pinned.iter().filter(|it| it.only_for.is_some() == is_own);
-            let sides = pinned.flat_map(|it| &it.side).filter(|it| !it.is_searched());
-            let origins = sides.map(|side| side.origin.clone());
+            let sides = pinned.flat_map(|it| &it.side).filter(|it| !it.is_searched);
+            let origins = sides.map(|side| side.origin());
             origins.unique_by(|it| (it.table.clone(), it.chosen)).collect()
         })
     }
@@ -230,9 +216,9 @@ impl Sides {
         let known = self.pinned.iter_mut().find(|it| it.name == name && it.only_for == only_for);
         if let Some(PinnedSide { side, .. }) = known {
             if let (Ok(side), WantedSide::Usual(searched)) = (&mut *side, wanted)
-                && side.is_searched()
+                && side.is_searched
             {
-                *side = Side::searched(side.table.clone(), searched);
+                *side = Side::searched(searched);
             }
             return side.clone();
         }
@@ -262,7 +248,7 @@ impl Sides {
     ) -> SideOutcome<Arc<FollowedTable>> {
         self.check_right(name)?;
         let table = timeout_at(deadline, node.tables.table_named(name)).await.map_err(late);
-        table.flatten().map_err(|error| of_side(name, error.into()))
+        table.flatten().map_err(|error| of_side(name, error))
     }
 
     async fn version_of(
@@ -273,36 +259,31 @@ impl Sides {
         deadline: Instant,
     ) -> SideOutcome<Side> {
         let alike = self.pinned.iter().filter(|it| it.only_for == wanted.only_for());
-        let mut known = alike.flat_map(|it| &it.side).filter(|it| !it.is_searched());
-        if let Some(side) = known.find(|side| side.origin.table == table.name) {
+        let mut known = alike.flat_map(|it| &it.side).filter(|it| !it.is_searched);
+        if let Some(side) = known.find(|side| *side.table() == table.name) {
             return Ok(side.clone());
         }
         let chosen = match wanted {
-            WantedSide::Usual(searched) if searched.version.name.table == table.name => {
-                return Ok(Side::searched(table, searched));
+            WantedSide::Usual(searched) if searched.table.name == table.name => {
+                return Ok(Side::searched(searched));
             }
             WantedSide::Usual(_) => None,
             WantedSide::Chosen(chosen) | WantedSide::Own(chosen) => Some(chosen),
         };
-        let failed = |failure| of_side(&table.name, failure);
-        let (choice, schema_id) = match chosen {
-            None => (Box::pin(self.usual_choice(&table, deadline)).await.map_err(failed)?, None),
-            Some(None) => (None, None),
-            Some(Some(chosen)) => (Some(chosen.choice()), chosen.schema_id()),
+        let failed = |error| of_side(&table.name, error);
+        let choice = match chosen {
+            None => {
+                let choice = Box::pin(self.usual_choice(&table, deadline)).await;
+                choice.map_err(|failure| failed(failure.for_client(true)))?
+            }
+            Some(chosen) => chosen.as_ref().map(SideSnapshot::choice),
         };
-        let pinned = self.kept.pin(node, &table, choice, self.freshness, deadline);
-        let (pinned, choice) = pinned.await.map_err(failed)?;
-        let is_named = super::names_one_snapshot(&choice);
-        let reader =
-            SearchRequest { reading: schema_id.map(Reading::of_schema), ..Default::default() };
-        let as_written =
-            is_as_written(&reader, &pinned.0, is_named).map_err(|it| failed(it.into()))?;
-        let found = if is_named { HowFound::ByName } else { HowFound::AsHead };
-        let mut side = Side::new(table, pinned, as_written, tag_of(&choice), found);
-        if let Some(chosen) = chosen {
-            (side.origin.is_empty, side.origin.chosen) = (chosen.is_none(), Some(digest(chosen)));
-        }
-        Ok(side)
+        let wanted = Wanted { choice, ..self.searched.clone() };
+        let source = wanted.open(node, &table, deadline).await.map_err(failed)?;
+        let schema = chosen.and_then(|it| it.as_ref()?.schema_id()).map(Reading::of_schema);
+        let mut source = source.read_as(schema.as_ref()).map_err(failed)?;
+        (source.is_empty, source.is_bound) = (chosen == Some(&None), true);
+        Ok(Side { source, chosen: chosen.map(digest), is_searched: false })
     }
 
     /// For a `table` that the request does not name. A time holds for every table, and a ref for each
@@ -312,7 +293,7 @@ impl Sides {
         table: &FollowedTable,
         deadline: Instant,
     ) -> Result<Option<SnapshotChoice>> {
-        let holds = match &self.searched {
+        let holds = match &self.searched.choice {
             Some(SnapshotChoice::AsOf(_)) => true,
             Some(SnapshotChoice::Ref(name)) if name != MAIN_BRANCH => {
                 table.observer.uses.note();
@@ -322,13 +303,13 @@ impl Sides {
             }
             _ => false,
         };
-        Ok(self.searched.clone().filter(|_| holds))
+        Ok(self.searched.choice.clone().filter(|_| holds))
     }
 }
 
 #[derive(Clone, Copy)]
 enum WantedSide<'a> {
-    Usual(Searched<'a>),
+    Usual(&'a Source),
     Chosen(&'a Option<SideSnapshot>),
     /// Chosen by one query of a batch.
     Own(&'a Option<SideSnapshot>),
@@ -340,131 +321,55 @@ impl WantedSide<'_> {
     }
 }
 
-impl SideOrigin {
-    fn has_no_rows(&self) -> bool {
-        self.is_empty || self.version.snapshot_id.is_none()
-    }
-
-    fn is_replaced_by(&self, other: &Self) -> bool {
-        let snapshot = |it: &Self| it.version.snapshot_id.filter(|_| !it.has_no_rows());
-        (&self.table, self.chosen, snapshot(self)) == (&other.table, other.chosen, snapshot(other))
-    }
-
-    /// The version to go on with, now that a file of this one is `lost`. No pin keeps a table as it was
-    /// before its first snapshot, and any version can stand for that.
-    async fn successor(
-        &self,
-        node: &Node,
-        table: &Arc<FollowedTable>,
-        lost: &str,
-        deadline: Instant,
-    ) -> Result<(Arc<Version>, Self)> {
-        let (version, own) = match self.has_no_rows() {
-            true => {
-                let newest = node.pin(table, None, deadline).await?;
-                if newest.name.root == self.version.root {
-                    return Err(Failure::IndexLost(lost.to_owned()));
-                }
-                let own = Origin::new(&newest, false, None);
-                (newest, own)
-            }
-            false => match self.version.successor(node, table, lost, deadline).await {
-                Err(gone) if gone.is_absence() => {
-                    return Err(table.refusal(gone, self.version.snapshot_id, true).into());
-                }
-                successor => successor?,
-            },
-        };
-        Ok((version, Self { version: own, is_empty: self.has_no_rows(), ..self.clone() }))
-    }
-}
-
 impl Side {
-    fn searched(
-        table: Arc<FollowedTable>,
-        Searched { version, as_written, tag }: Searched,
-    ) -> Self {
-        let pinned = (version.clone(), Staleness::default());
-        Self::new(table, pinned, as_written, tag.map(str::to_owned), HowFound::AsSearched)
+    fn searched(searched: &Source) -> Self {
+        let mut source = searched.clone();
+        source.is_bound = true;
+        Self { source, chosen: None, is_searched: true }
     }
 
-    fn is_searched(&self) -> bool {
-        matches!(self.found, HowFound::AsSearched)
+    pub fn table(&self) -> &Arc<str> {
+        &self.source.table.name
     }
 
-    fn new(
-        table: Arc<FollowedTable>,
-        (version, staleness): (Arc<Version>, Staleness),
-        as_written: bool,
-        tag: Option<String>,
-        found: HowFound,
-    ) -> Self {
-        let own = Origin::new(&version, as_written, tag);
-        let origin =
-            SideOrigin { table: table.name.clone(), version: own, is_empty: false, chosen: None };
-        Self { table, version, origin, staleness, found }
+    pub fn origin(&self) -> SideOrigin {
+        let (version, is_empty) = (self.source.origin(), self.source.is_empty);
+        SideOrigin { table: self.table().clone(), version, is_empty, chosen: self.chosen }
     }
 
-    async fn resume(
-        node: &Node,
-        table: Arc<FollowedTable>,
-        mut origin: SideOrigin,
-        deadline: Instant,
-    ) -> Result<Self> {
-        table.observer.uses.note();
-        let mut version =
-            timeout_at(deadline, table.version(origin.version.root)).await.map_err(late)?;
-        if let Err(Failure::IndexLost(lost)) = version {
-            let successor = origin.successor(node, &table, &lost, deadline).await?;
-            (version, origin) = (Ok(successor.0), successor.1);
-        }
-        let (staleness, found) = (Staleness::default(), HowFound::ByOrigin);
-        Ok(Self { table, version: version?, origin, staleness, found })
-    }
-
-    /// The version of its snapshot to go on with, now that a file of this one is `lost`.
-    pub async fn successor(&self, node: &Node, lost: &str, deadline: Instant) -> Result<Self> {
-        let (version, origin) = self.origin.successor(node, &self.table, lost, deadline).await?;
-        Ok(Self { version, origin, ..self.clone() })
-    }
-
-    /// The ref that named it, if one did.
-    pub fn tag(&self) -> Option<String> {
-        self.origin.version.tag.clone()
-    }
-
-    pub fn as_written(&self) -> bool {
-        self.origin.version.as_written
+    /// What it shares with any version that takes its place.
+    fn identity(&self) -> impl PartialEq {
+        (self.table().clone(), self.chosen, self.name().map(|it| it.id))
     }
 
     fn name(&self) -> Option<SnapshotName> {
-        self.version.snapshot_name(self.as_written()).filter(|_| !self.origin.is_empty)
+        self.source.view.snapshot_name().filter(|_| !self.source.is_empty)
     }
 
     /// Refuses a `choice` that it is not known to meet.
     pub fn check(&self, choice: &Option<SideSnapshot>) -> SideOutcome<()> {
         let is_met = match (choice.as_ref().map(SideSnapshot::choice), self.name()) {
-            _ if self.origin.chosen == Some(digest(choice)) => true,
+            _ if self.chosen == Some(digest(choice)) => true,
             (None, own) => own.is_none(),
             (Some(SnapshotChoice::Exact(id)), Some(own)) => {
                 let schema_id = choice.as_ref().and_then(SideSnapshot::schema_id);
                 own.id == id && schema_id.is_none_or(|it| it == own.schema_id)
             }
-            (Some(SnapshotChoice::AtLeast(id)), Some(_)) => self.version.descends_from(id.0),
+            (Some(SnapshotChoice::AtLeast(id)), Some(_)) => self.source.view.descends_from(id.0),
             _ => false,
         };
         let cause = "all pages of a query, and all requests of a batch, read one snapshot of it";
         is_met
             .then_some(())
-            .ok_or_else(|| bad("side_snapshots", format!("{}: {cause}", self.origin.table)))
+            .ok_or_else(|| bad("side_snapshots", format!("{}: {cause}", self.table())))
     }
 
     /// Refuses an `earlier` reading by which its columns stood for something else.
     pub fn check_reading(&self, earlier: &Reading) -> SideOutcome<()> {
-        let (own, start) = (self.note(), format!("{}: ", self.origin.table));
+        let (own, start) = (self.note(), format!("{}: ", self.table()));
         match earlier.notes(Note::Side).find(|note| note.starts_with(&start)) {
             Some(note) if note != own => {
-                Err(bad("reading", format!("the columns of {} have changed", self.origin.table)))
+                Err(bad("reading", format!("the columns of {} have changed", self.table())))
             }
             _ => Ok(()),
         }
@@ -472,28 +377,18 @@ impl Side {
 
     /// What an answer's reading says of it.
     pub fn note(&self) -> String {
-        let reading = self.version.reading(self.as_written());
+        let reading = self.source.view.reading();
         let digests =
             [Note::Columns, Note::NameMapping].map(|it| reading.note(it).unwrap_or_default());
-        format!("{}: {}", self.origin.table, digests.join(" ").trim_end())
+        format!("{}: {}", self.table(), digests.join(" ").trim_end())
     }
 
     /// Has its snapshot kept for a cursor's next page, or for a batch.
     pub async fn keep(&self, deadline: Instant) -> SideOutcome<()> {
-        match self.found {
-            HowFound::AsSearched | HowFound::AsHead => {}
-            HowFound::ByOrigin => self.table.pins.note_page(&self.version),
-            HowFound::ByName => {
-                let pinned = self.table.pins.await_pin(&self.version, deadline).await;
-                pinned.map_err(|error| of_side(&self.origin.table, error.into()))?;
-            }
+        if self.is_searched {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    /// Asks again for its snapshot to be kept, as work that goes on does.
-    pub fn renew_pin(&self) {
-        self.table.pins.renew_pin(&self.version);
+        self.source.keep(deadline).await.map_err(|error| of_side(self.table(), error))
     }
 }
 
@@ -503,15 +398,10 @@ fn digest(choice: &Option<SideSnapshot>) -> u64 {
 
 /// An answer's `side_snapshots`.
 pub fn names_of(sides: &[Side]) -> SideNames {
-    sides.iter().map(|side| (side.origin.table.to_string(), side.name())).collect()
+    sides.iter().map(|side| (side.table().to_string(), side.name())).collect()
 }
 
 /// The client must not take it for a failure of the searched table.
-pub fn of_side(table: &str, failure: Failure) -> QueryError {
-    let QueryError { code, message } = failure.for_client(true);
+pub fn of_side(table: &str, QueryError { code, message }: QueryError) -> QueryError {
     code.because(format!("subquery of {table}: {message}"))
-}
-
-pub fn late(_: tokio::time::error::Elapsed) -> QueryError {
-    ErrorCode::DeadlineExceeded.because("no answer within the deadline")
 }

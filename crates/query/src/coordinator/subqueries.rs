@@ -17,15 +17,15 @@ use lakepin_sql::{BoundSubquery, Context, Subquery, SubqueryResult};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::PagingProgress;
-use super::origin::Searched;
+use super::pin::late;
 use super::plan::{bad, context_of, is_short};
 use super::query::{Query, Subqueried, planned_by};
-use super::reading::is_as_written;
-use super::sides::{Side, Sides, late, of_side};
+use super::sides::{Sides, of_side};
+use super::source::Source;
 use super::trace::Trace;
 use crate::admission::Use;
 use crate::api::{QueryError, SearchRequest};
-use crate::failure::{Failure, Result, check_subquery_keys};
+use crate::failure::{Result, check_subquery_keys};
 use crate::key_lists::HeldList;
 use crate::node::Node;
 use crate::protocol::{Matching, SegmentTask, SelectedKeys};
@@ -36,15 +36,13 @@ const BRIEF_BYTES: usize = 32 << 10;
 /// The same as [`Query::new`], with the subqueries answered by `sides`.
 pub async fn planned<'a>(
     node: &'a Node,
-    searched @ Searched { version, as_written, tag }: Searched<'a>,
+    searched: &'a Source,
     request: &'a SearchRequest,
     progress: &'a PagingProgress,
     time: Range<Instant>,
     sides: &mut Sides,
 ) -> std::result::Result<Query<'a>, QueryError> {
     let context = &context_of(request, progress.now);
-    let searched =
-        Searched { as_written: is_as_written(request, version, as_written)?, ..searched };
     let (found, traces) = Default::default();
     let mut runner =
         Runner { node, searched, request, context, sides, time: time.clone(), found, traces };
@@ -54,12 +52,11 @@ pub async fn planned<'a>(
         runner.found.held.push(side);
     }
     loop {
-        let plan =
-            || Query::within(context, node, version, request, as_written, progress, time.clone());
+        let plan = || Query::within(context, node, &searched.view, request, progress, time.clone());
         let open = match (node.compute(is_short(request), plan).await, context.take_open()) {
             (Ok(mut query), _) => {
                 runner.traces.into_iter().for_each(|it| query.dispatch.absorb(it));
-                (query.subqueried, query.tag) = (runner.found, tag.map(str::to_owned));
+                (query.subqueried, query.tag) = (runner.found, searched.tag.clone());
                 return Ok(query);
             }
             (Err(error), open) if open.is_empty() => return Err(error),
@@ -79,7 +76,7 @@ struct CachedSubquery {
 
 struct Runner<'a> {
     node: &'a Node,
-    searched: Searched<'a>,
+    searched: &'a Source,
     request: &'a SearchRequest,
     context: &'a Context,
     sides: &'a mut Sides,
@@ -109,49 +106,47 @@ impl Runner<'_> {
         let mut side = self.sides.of(node, &table, self.searched, deadline).await?;
         self.request.reading.as_ref().map_or(Ok(()), |earlier| side.check_reading(earlier))?;
         let bound = loop {
-            let (version, as_written) = (&side.version, side.as_written());
             let (schema, indexed) =
-                (version.schema(as_written), &version.columns(as_written).filters);
+                (side.source.view.schema(), &side.source.view.columns().filters);
             let bind = || planned_by(deadline, || subquery.bind(schema, indexed, context));
             match (node.compute(is_brief, bind).await?, context.take_open()) {
                 (Ok(bound), _) => break bound,
                 (Err(FilterError(cause)), open) if open.is_empty() => {
-                    let outer = self.searched.version.schema(self.searched.as_written);
+                    let outer = self.searched.view.schema();
                     let cause = of_outer_column(&cause, outer).unwrap_or(cause);
                     return Err(bad(&format!("subquery of {table}"), cause));
                 }
                 (Err(_), open) => self.answer_all(open).await?,
             }
         };
-        let failed = |failure| of_side(&table, failure);
         let (CachedSubquery { has_rows, has_null, list }, held) = loop {
-            match self.result_of(&side, &bound).await {
-                Err(Failure::IndexLost(lost)) => {
-                    side = Box::pin(side.successor(node, &lost, deadline)).await.map_err(failed)?;
-                    self.sides.replace(&side);
-                }
-                result => break result.map_err(failed)?,
-            }
+            let failure = match self.result_of(&side.source, &bound).await {
+                Ok(result) => break result,
+                Err(failure) => failure,
+            };
+            let recovered = side.source.recover(node, failure, deadline).await;
+            recovered.map_err(|error| of_side(&table, error))?;
+            self.sides.replace(&side);
         };
         // Its files may have been judged by a later policy than the one that let it be pinned.
         self.sides.check_right(&table)?;
         let list = NamedList::new(list, held.keys.clone());
         context.answer(bound, SubqueryResult { has_rows, has_null, list });
         self.found.lists.push(held);
-        self.found.sides.retain(|known| known.origin.table != side.origin.table);
+        self.found.sides.retain(|known| known.table() != side.table());
         self.found.sides.push(side);
         Ok(())
     }
 
     async fn result_of(
         &mut self,
-        side: &Side,
+        side: &Source,
         bound: &BoundSubquery,
     ) -> Result<(CachedSubquery, Arc<HeldList>)> {
-        let (Node { cache, key_lists, .. }, name) = (self.node, &side.version.name);
-        side.version.check_confines(self.time.end).await?;
-        let rows = side.version.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
-        let question = (&name.table, rows, side.origin.is_empty, &bound.selected, &bound.filter);
+        let (Node { cache, key_lists, .. }, name) = (self.node, &side.view.name);
+        side.view.check_confines(self.time.end).await?;
+        let rows = side.view.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
+        let question = (&name.table, rows, side.is_empty, &bound.selected, &bound.filter);
         let key = (ObjectId::derived(("subquery", question)), 0);
         let kept = || {
             let Some(summary) =
@@ -169,7 +164,7 @@ impl Runner<'_> {
             return Ok(result);
         }
         let replies =
-            if side.origin.is_empty { Vec::new() } else { Box::pin(self.ask(side, bound)).await? };
+            if side.is_empty { Vec::new() } else { Box::pin(self.ask(side, bound)).await? };
         let has_rows = replies.iter().any(|reply| reply.has_rows);
         let has_null = replies.iter().any(|reply| reply.has_null);
         let bytes: usize = replies.iter().map(|reply| reply.keys.bytes()).sum();
@@ -186,10 +181,9 @@ impl Runner<'_> {
     }
 
     /// What each node finds in its segments. It is whole or it fails, also for a partial answer.
-    async fn ask(&mut self, side: &Side, bound: &BoundSubquery) -> Result<Vec<SelectedKeys>> {
+    async fn ask(&mut self, side: &Source, bound: &BoundSubquery) -> Result<Vec<SelectedKeys>> {
         let (request, progress) = (SearchRequest::default(), PagingProgress::default());
-        let (version, time) = (&side.version, self.time.clone());
-        let query = Query::new(self.node, version, &request, side.as_written(), &progress, time)?;
+        let query = Query::new(self.node, &side.view, &request, &progress, self.time.clone())?;
         let matching = Matching { filter: bound.filter.clone(), ..Matching::default() };
         let (segments, task) = (
             query.directory().segments_matching(&matching).await,

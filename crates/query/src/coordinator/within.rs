@@ -72,7 +72,7 @@ impl WithinDistance<'_> {
         };
         let key = ObjectId::derived(to_bytes(&(
             &self.dispatch.version.name,
-            self.fetcher.as_written,
+            self.dispatch.view.selection(Vec::new()),
             &question,
         )));
         let mut held = match self.dispatch.node.parking.take(key) {

@@ -23,6 +23,7 @@ mod searched;
 mod segments;
 mod store_health;
 mod stripes;
+mod view;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -51,8 +52,9 @@ pub use parts::Part;
 pub use ranges::COPY_CHUNK_BYTES;
 pub use segments::MountedSegment;
 pub use stripes::{CellCoverage, mount_shard, shards_at_once};
+pub use view::View;
 
-use crate::api::{ErrorCode, Reading, SnapshotName};
+use crate::api::{ErrorCode, Reading};
 use crate::failure::Result;
 use crate::protocol::{Selection, VersionName};
 
@@ -121,39 +123,12 @@ impl Version {
     }
 
     /// The snapshot's own schema, or the table's current one.
-    pub fn schema(&self, as_written: bool) -> &Schema {
+    fn schema_of(&self, as_written: bool) -> &Schema {
         if as_written { &self.root.snapshot_schema } else { &self.root.schema }
-    }
-
-    /// What every query that is read with that schema has in its reading.
-    pub fn reading(&self, as_written: bool) -> &Reading {
-        &self.readings[usize::from(as_written)]
-    }
-
-    /// The indexed columns of that schema. A column whose values a later schema changed is indexed
-    /// for that one alone.
-    pub fn columns(&self, as_written: bool) -> &Columns {
-        if as_written { &self.columns_as_written } else { &self.root.columns }
-    }
-
-    /// The columns of a query that selects none.
-    pub fn default_fields(&self, as_written: bool) -> Vec<i32> {
-        light_fields::of(self.schema(as_written).as_struct(), &self.root.columns.vectors)
     }
 
     pub fn snapshot_id(&self) -> Option<i64> {
         self.root.snapshot.as_ref().map(|snapshot| snapshot.id)
-    }
-
-    pub fn snapshot_name(&self, as_written: bool) -> Option<SnapshotName> {
-        let (snapshot, schema_id) =
-            (self.root.snapshot.as_ref()?, self.schema(as_written).schema_id());
-        Some(SnapshotName::new(
-            snapshot.id,
-            snapshot.sequence_number,
-            schema_id,
-            snapshot.committed_at_ms,
-        ))
     }
 
     /// Whether its snapshot is known to be `id` or a descendant.
@@ -261,7 +236,7 @@ impl Version {
             return Ok(projection.clone());
         }
         let projection = Projection::new(
-            self.schema(columns.as_written),
+            self.schema_of(columns.as_written),
             &columns.fields,
             self.root.name_mapping.as_ref(),
         )?;

@@ -11,7 +11,7 @@ use lakepin_version::SegmentEntry;
 
 use super::chore::{Chore, Copied, Missing};
 use super::owned_files::{Measured, OwnedFiles};
-use crate::mount::Version;
+use crate::mount::{Version, View};
 use crate::protocol::{Selection, Stock};
 
 /// What a row's narrow columns are taken to need, until some file's have been read.
@@ -53,11 +53,12 @@ impl HeldFiles {
     /// of the one that queries are `leaving`. The newest files have the first claim.
     pub fn wants<'a>(
         &mut self,
-        newest: &Version,
+        newest: &Arc<Version>,
         leaving: Option<&Version>,
         segments: impl Iterator<Item = (&'a SegmentEntry, Role)>,
     ) -> impl Iterator<Item = Want> {
-        let columns = Selection { fields: newest.default_fields(false), as_written: false };
+        let view = View::current(newest);
+        let columns = view.selection(view.default_fields());
         let mut known = std::mem::take(&mut self.by_list);
         let measured = known.values().map(|(files, _)| files.measure()).collect_vec();
         self.bytes_per_row = bytes_per_row(&measured).unwrap_or(COLUMN_BYTES_PER_ROW);

@@ -21,7 +21,6 @@ use crate::coordinator::page::{Rest, hit};
 use crate::coordinator::query::Query;
 use crate::failure::{Failure, Result};
 use crate::follow::Staleness;
-use crate::protocol::Selection;
 use crate::protocol::mining::ClippedRow;
 
 /// The first batch shows how wide the rows are.
@@ -188,7 +187,7 @@ pub fn no_rows(
     staleness: Staleness,
     left_out: Option<LeftOut>,
 ) -> Result<RecordBatch> {
-    let columns = Selection { fields: query.plan.select.clone(), as_written: query.as_written };
+    let columns = query.dispatch.view.selection(query.plan.select.clone());
     let rows =
         RecordBatch::new_empty(query.dispatch.version.projection(&columns)?.schema().clone());
     let about = query.about();

@@ -29,22 +29,19 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::cursor::PagingProgress;
-use super::kept::KeptNames;
-use super::origin::{Origin, Searched, tag_of};
+use super::pin::late;
 use super::prompt::Prompts;
 use super::repeats::{Doubt, RepeatedTables};
-use super::sides::{Side, Sides, late};
-use super::{
-    Arrival, PLAN_SHARE, deadline_of, freshness_of, named_sides, names_one_snapshot, subqueries,
-};
+use super::sides::Sides;
+use super::source::{Source, Wanted, kept_names};
+use super::{Arrival, PLAN_SHARE, deadline_of, freshness_of, named_sides, subqueries};
 use crate::activity::{Asks, QueryRecord};
 use crate::admission::meter::Meter;
 use crate::admission::{Lane, Priority, cores};
 use crate::api::{self, ErrorCode, MineRequest, Mining, QueryError, SearchRequest, without_panic};
-use crate::failure::{Failure, Result};
-use crate::follow::{ASK_EVERY, FollowedTable, Staleness};
+use crate::failure::Result;
+use crate::follow::ASK_EVERY;
 use crate::limits;
-use crate::mount::Version;
 use crate::node::Node;
 use crate::protocol::RowId;
 use harvest::Harvest;
@@ -68,7 +65,6 @@ struct MinedRow {
 /// One request under way.
 struct MiningJob {
     node: Arc<Node>,
-    table: Arc<FollowedTable>,
     record: Arc<QueryRecord>,
     /// It is bulk, and has its `now` but no `limit`.
     search: SearchRequest,
@@ -76,7 +72,6 @@ struct MiningJob {
     /// Absent if the ranking is exact.
     repeat: Option<Repeat>,
     limit: usize,
-    staleness: Staleness,
     sides: Mutex<Sides>,
     outlet: Arc<Outlet>,
 }
@@ -119,9 +114,7 @@ impl Node {
             let priority = Priority { client: record.client(), lane: Lane::Bulk };
             let meter = Meter::new(priority, Patience::default());
             let outcome = match job {
-                Ok((job, version, origin)) => {
-                    cores::run(meter, Box::pin(job.run(version, origin))).await
-                }
+                Ok((job, source)) => cores::run(meter, Box::pin(job.run(source))).await,
                 Err(error) => Err(error),
             };
             let outcome = outcome.map_err(|error| doubt.cast_on(error));
@@ -150,51 +143,30 @@ impl MiningJob {
         limit: usize,
         Arrival { record, at, rights }: Arrival,
         outlet: Arc<Outlet>,
-    ) -> std::result::Result<(Self, Arc<Version>, Origin), QueryError> {
+    ) -> std::result::Result<(Self, Source), QueryError> {
         let (deadline, freshness) =
             (at + patience_of(&search), freshness_of(search.max_staleness_ms, at)?);
         let repeat = Repeat::of(&mut search, &mut mining, limit)?;
-        let is_named = names_one_snapshot(&search.snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, node.tables.table_named(table)).await.map_err(late)??;
-        let kept = KeptNames::of(search.reading.as_ref());
-        let pinned = kept.pin(&node, &table, search.snapshot.clone(), freshness, deadline).await;
-        let ((version, staleness), choice) =
-            pinned.map_err(|failure| failure.for_client(is_named))?;
-        if is_named {
-            table.pins.await_pin(&version, deadline).await?;
-        }
-        version.check_confines(deadline).await.map_err(|failure| failure.for_client(is_named))?;
-        let prompts =
-            Prompts { node: &node, table: &table, version: &version, as_written: is_named };
+        let (choice, kept) = (search.snapshot.clone(), kept_names(search.reading.as_ref()));
+        let wanted = Wanted { choice, freshness, kept };
+        let source = wanted.open(&node, &table, deadline).await?;
+        source.keep(deadline).await?;
+        source.view.check_confines(deadline).await.map_err(|failure| source.refusal(failure))?;
+        let prompts = Prompts { node: &node, source: &source };
         let search = Arc::unwrap_or_clone(prompts.encode(&Arc::new(search), None, deadline).await?);
-        let origin = Origin::new(&version, is_named, tag_of(&choice));
-        let mut sides = Sides::new(rights, &search.snapshot, freshness);
-        sides.repeat(search.reading.as_ref());
+        let mut sides = Sides::new(rights, wanted);
         sides.begin(&node, &[], &search.side_snapshots, deadline).await?;
-        let searched = origin.searched(&version);
-        named_sides::pin_for_one(&node, &search, searched, &mut sides, deadline).await?;
+        named_sides::pin_for_one(&node, &search, &source, &mut sides, deadline).await?;
         let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
         let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
         let sides = sides.into();
-        let job =
-            Self { node, table, record, search, mining, repeat, limit, staleness, sides, outlet };
-        Ok((job, version, origin))
+        Ok((Self { node, record, search, mining, repeat, limit, sides, outlet }, source))
     }
 
-    async fn run(
-        self,
-        version: Arc<Version>,
-        origin: Origin,
-    ) -> std::result::Result<(), QueryError> {
-        let work = async {
-            let snapshot_id = version.snapshot_id();
-            let outcome = Box::pin(self.on_any_version(version, origin)).await;
-            // No pin keeps the files of a stale snapshot.
-            let may_expire =
-                names_one_snapshot(&self.search.snapshot) || self.staleness.ms().is_some();
-            outcome.map_err(|failure| self.table.refusal(failure, snapshot_id, may_expire))
-        };
+    async fn run(self, source: Source) -> std::result::Result<(), QueryError> {
+        let work = Box::pin(self.on_any_version(source));
         let outcome = tokio::select! {
             biased;
             error = self.record.cancelled() => Err(error),
@@ -206,35 +178,31 @@ impl MiningJob {
     }
 
     /// A merge gives the snapshot another version, which holds the same rows at the same addresses.
-    async fn on_any_version(&self, mut version: Arc<Version>, mut origin: Origin) -> Result<()> {
+    async fn on_any_version(&self, mut source: Source) -> std::result::Result<(), QueryError> {
         let mut harvest = None;
         loop {
             let keep_snapshot = async {
                 loop {
                     sleep(ASK_EVERY).await;
-                    self.table.pins.renew_pin(&version);
-                    self.sides.lock().all().for_each(Side::renew_pin);
+                    source.renew_pin();
+                    self.sides.lock().all().for_each(|side| side.source.renew_pin());
                 }
             };
             let outcome = tokio::select! {
-                outcome = self.on_version(origin.searched(&version), &mut harvest) => outcome,
+                outcome = self.on_version(&source, &mut harvest) => outcome,
                 never = keep_snapshot => never,
             };
-            let Err(Failure::IndexLost(lost)) = outcome else { return outcome };
-            let deadline = Instant::now() + self.patience();
-            (version, origin) = origin.successor(&self.node, &self.table, &lost, deadline).await?;
+            let Err(failure) = outcome else { return Ok(()) };
+            source.recover(&self.node, failure, Instant::now() + self.patience()).await?;
         }
     }
 
     /// Goes on with the `harvest`, if an earlier version has left one.
-    async fn on_version(
-        &self,
-        searched: Searched<'_>,
-        harvest: &mut Option<Harvest>,
-    ) -> Result<()> {
-        searched.version.check_confines(Instant::now() + NO_DEADLINE).await?;
+    async fn on_version(&self, source: &Source, harvest: &mut Option<Harvest>) -> Result<()> {
+        let searched = &source.read_as(self.search.reading.as_ref())?;
+        searched.view.check_confines(Instant::now() + NO_DEADLINE).await?;
         // The reply may have begun under an earlier policy than the one that has judged the files.
-        self.sides.lock().check_right(&self.table.name)?;
+        self.sides.lock().check_right(&source.table.name)?;
         let Self { node, search, .. } = self;
         let planning = node.admission.reserve_to_plan(search).await;
         let (progress, deadline) = (PagingProgress::default(), Instant::now() + self.patience());
@@ -248,7 +216,7 @@ impl MiningJob {
         let plan = MinePlan::new(&self.mining, &query)?;
         self.repeat.iter().try_for_each(|repeat| repeat.check_question(&query.about()))?;
         let left_out = timeout_at(deadline, query.left_out()).await.map_err(late)??;
-        self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness, left_out)?);
+        self.outlet.describe(&harvest::no_rows(&query, &plan, source.staleness, left_out)?);
         // Only a query that holds no memory may wait for some.
         let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
         let memory = async {

@@ -70,10 +70,7 @@ impl MinePlan {
 
 impl WindowPlan {
     fn new(ClipWindow { by, order, around }: &ClipWindow, query: &Query) -> Result<Self> {
-        let (schema, columns) = (
-            query.dispatch.version.schema(query.as_written),
-            query.dispatch.version.columns(query.as_written),
-        );
+        let (schema, columns) = (query.dispatch.view.schema(), query.dispatch.view.columns());
         let scalar = |part, name| {
             resolve_indexed(name, schema, &columns.filters)
                 .and_then(|field| check_single_valued(schema, field).map(|()| field))

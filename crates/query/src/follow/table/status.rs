@@ -8,7 +8,7 @@ use lakepin_segment::filter::{column_path, column_type, type_name};
 
 use super::FollowedTable;
 use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
-use crate::mount::Version;
+use crate::mount::{Version, View};
 
 impl FollowedTable {
     /// Whether the node holds its share, or there is none to hold.
@@ -71,16 +71,16 @@ impl FollowedTable {
         version.ok_or_else(|| state.behind("this node serves no version yet"))
     }
 
-    /// The status with the snapshot, columns and index of `version`, as a query that names it sees them.
-    pub fn status_at(&self, version: &Version) -> TableStatus {
-        let (schema, columns) = (version.schema(true), version.columns(true));
+    /// The status with the snapshot, columns and index of `view`.
+    pub fn status_at(&self, view: &View) -> TableStatus {
+        let (schema, columns) = (view.schema(), view.columns());
         TableStatus {
             schema: columns_of(schema),
             nested: nested_filters(schema, columns),
             key: key_of(schema),
-            index: IndexStatus::new(columns, schema, Some(&version.root)),
-            snapshot: version.snapshot_name(true),
-            rows: version.root.live_rows(),
+            index: IndexStatus::new(columns, schema, Some(&view.root)),
+            snapshot: view.snapshot_name(),
+            rows: view.root.live_rows(),
             ..self.status()
         }
     }
@@ -88,7 +88,7 @@ impl FollowedTable {
     pub fn status(&self) -> TableStatus {
         let state = self.state.borrow();
         let facts = &state.observation.facts;
-        let version = state.served.as_ref().map(|served| &*served.version);
+        let version = state.served.as_ref().map(|served| &served.version);
         let root = version.map(|version| &*version.root);
         let is_head = facts.is_up_to_date()
             && state.read_error.is_none()
@@ -105,7 +105,7 @@ impl FollowedTable {
                 .map(|it| IndexStatus::new(&it.columns, &it.schema, root))
                 .unwrap_or_default(),
             index_id: version.map(|version| version.index_id()),
-            snapshot: version.and_then(|version| version.snapshot_name(false)),
+            snapshot: version.and_then(|version| View::current(version).snapshot_name()),
             snapshots: (facts.snapshots.iter().filter(|it| !facts.before_index.contains(&it.id.0)))
                 .cloned()
                 .collect(),
