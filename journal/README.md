@@ -53,6 +53,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [bm25-in-runs](bm25-in-runs.md) | BM25 over many segments at once | Current |
 | [filter-index](filter-index.md) | Bins and slices of filter columns | Current |
 | [filter-semantics](filter-semantics.md) | Giving the same results as DuckDB | Current |
+| [one-handle](one-handle.md) | What a request holds of each snapshot that it reads | Current |
 | [subqueries](subqueries.md) | Labels in another table | Current |
 | [aggregates](aggregates.md) | Grouping, rates and means from the filter index | Current |
 | [nested-filters](nested-filters.md) | List lengths, null structs and lists of structs | Current |
