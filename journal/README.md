@@ -57,6 +57,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [subqueries](subqueries.md) | Labels in another table | Current |
 | [aggregates](aggregates.md) | Grouping, rates and means from the filter index | Current |
 | [nested-filters](nested-filters.md) | List lengths, null structs and lists of structs | Current |
+| [list-elements](list-elements.md) | Indexes into lists, lambdas, and lists of strings as text | Current |
 | [segment-layout](segment-layout.md) | How a segment's parts are stored | Current |
 | [row-sets](row-sets.md) | How sets of rows are represented | Current |
 | [paging-groups](paging-groups.md) | Pages with `distinct_by` | Current |

@@ -20,7 +20,7 @@ def table(lake, service):
 @pytest.mark.parametrize(
     ("asked", "said", "unsaid"),
     [
-        ({"filter": "action[1] > 0"}, "only a map takes brackets", "--add-filter"),
+        ({"filter": "action[1:2] IS NULL"}, "takes one pair of brackets", "--add-filter"),
         ({"filter": "force - goal > 1"}, "a column of its own", "a date needs quotes"),
         ({"filter": "id > 2026-01-01"}, "a date needs quotes", "a column of its own"),
         ({"vector": {"like": '"at" = 2.0666667'}}, "'2.0666667'", "e-7"),

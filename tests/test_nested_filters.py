@@ -128,7 +128,9 @@ def test_what_has_no_meaning_is_refused(lake, service, table):
     ]:
         with pytest.raises(Refused, match=re.escape(remedy)):
             service.search(table, filter=sql)
-    done = lake.lakepin("index", "alter", "robots.nested", "--text=detections.label", check=False)
+    done = lake.lakepin(
+        "index", "alter", "robots.nested", "--text=detections.box.width", check=False
+    )
     assert "a text column is a string" in done.stderr
 
 

@@ -14,7 +14,17 @@ FOLDED_TOKEN = regex.compile(rf"(?V1){ALONE}\p{{M}}*|[[\p{{L}}\p{{N}}\p{{M}}]--{
 ITEM = regex.compile(r'(?<![^\s(])-(?=[\p{L}"(])|[()]|"[^"]*"|[^\s()"]+')
 
 
+class Joined(list):
+    """The tokens of a list of strings. A phrase lies within one of its `parts`."""
+
+    def __init__(self, parts):
+        super().__init__(token for part in parts for token in part)
+        self.parts = parts
+
+
 def tokens(text, plain=False):
+    if isinstance(text, list):
+        return Joined([tokens(part, plain) for part in text if part is not None])
     if plain:
         runs = regex.findall(r"[\p{L}\p{N}]+", unicodedata.normalize("NFC", text))
         return [run.lower() for run in runs]
@@ -69,6 +79,8 @@ def scored(tree, wanted=True):
 
 def count(row, phrase):
     """How often the tokens of `row` hold `phrase`, whose last token may be a prefix."""
+    if isinstance(row, Joined):
+        return sum(count(part, phrase) for part in row.parts)
     *others, last = phrase
     if not others and not last.endswith("*"):
         return row.count(last)

@@ -32,8 +32,10 @@ export function card(result, hit, actions) {
   for (const [column, value] of Object.entries(hit.row).filter(([name]) => !shown.has(name))) {
     const searched = textColumns(table, query).find((text) => text.column === column);
     if (value && table.index.text.some((text) => text.column === column)) {
-      const parts = searched ? marked(value, query, searched) : value;
-      texts.push(element("p", { title: column, dir: "auto" }, parts));
+      for (const text of [value].flat().filter(Boolean)) {
+        const parts = searched ? marked(text, query, searched) : text;
+        texts.push(element("p", { title: column, dir: "auto" }, parts));
+      }
     } else {
       const isBytes = typeOf(table, column) === "binary" && value;
       others.push(field(column, isBytes ? bytes(atob(value).length) : value));

@@ -57,13 +57,14 @@ impl Segment {
         }
         header.texts.iter_mut().for_each(|(_, part)| part.object = object.id);
         header.filters.iter_mut().for_each(|(_, part)| part.inlined.home = Some(object.id));
+        let filters = FilterPart::gathered(header.filters);
         Ok(Self {
             id: object.id,
             parts_id: object.id,
             rows: header.rows,
             vectors: header.vectors.into(),
             texts: header.texts.into_iter().map(|(field, part)| (field, part.into())).collect(),
-            filters: header.filters.into_iter().map(|(field, part)| (field, part.into())).collect(),
+            filters: filters.into_iter().map(|(field, part)| (field, part.into())).collect(),
         })
     }
 
@@ -237,7 +238,10 @@ impl SegmentBuilder {
         }
         for &field in &columns.filters {
             let (input, field_type) = input(field)?;
-            filters.push((input, FilterBuilder::new(&field_type)));
+            filters.push(match crate::filter::is_elements(schema, field) {
+                true => (input, FilterBuilder::of_elements(&field_type)),
+                false => (input, FilterBuilder::new(&field_type)),
+            });
         }
         Ok(Self {
             rows: 0,
@@ -343,9 +347,10 @@ impl SegmentBuilder {
         let mut inlined_room_bytes = self.rows as usize;
         // Filters lie next to the start of the text part, so that one request can span both.
         for (input, builder) in self.filters {
-            let mut part = builder.finish(&numbering, &mut out);
-            part.inlined.fit_into(&mut inlined_room_bytes);
-            header.filters.push((input.field, part));
+            for mut part in builder.finish(&numbering, &mut out).into_parts() {
+                part.inlined.fit_into(&mut inlined_room_bytes);
+                header.filters.push((input.field, part));
+            }
         }
         for (input, builder) in self.texts {
             header.texts.push((input.field, builder.finish(&numbering, &mut out)));

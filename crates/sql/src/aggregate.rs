@@ -94,8 +94,7 @@ fn count(grouping: &mut Grouping, condition: Condition) -> BoundAggregate {
 }
 
 fn extreme(grouping: &mut Grouping, column: FilterColumn, is_least: bool) -> BoundAggregate {
-    let is_bytes =
-        matches!(column.kind, ComparedType::Text | ComparedType::Uuid | ComparedType::Binary);
+    let is_bytes = !column.kind.has_number_keys();
     let (of, shown) = column.counted()?;
     let measure = match is_bytes {
         true => Measure::Bytes { is_least, of },
@@ -110,7 +109,8 @@ fn counting(condition: Condition) -> Result<Measure, FilterError> {
 
 /// With the scale of the values, if they are decimals.
 fn summing(column: FilterColumn) -> Result<(Measure, Option<u32>), FilterError> {
-    let FilterColumn { expression, name, scalar, kind, .. } = column;
+    let expression = column.expression()?;
+    let FilterColumn { name, scalar, kind, .. } = column;
     match kind {
         ComparedType::Exact { scale } => {
             let is_decimal = matches!(scalar, PrimitiveType::Decimal { .. });

@@ -112,10 +112,10 @@ impl Binder<'_> {
 
     pub fn null(&self, expr: &Expr) -> Bound {
         if let Some(shape) = self.container(expr)? {
-            return Ok(shape.expression.is_null());
+            return Ok(shape.value.is_null());
         }
         Ok(match self.operand(expr)? {
-            Operand::Column(column) => column.expression.is_null(),
+            Operand::Column(column) => column.value.is_null(),
             Operand::Literal(literal) => Condition::Constant(literal == Literal::Null),
         })
     }

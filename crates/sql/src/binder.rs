@@ -1,10 +1,10 @@
 //! What binding needs to know. The other modules each give it the methods for one part of the grammar.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use iceberg::spec::Schema;
 use lakepin_segment::filter::FilterError;
-use lakepin_segment::filter::bound::{Condition, Join};
+use lakepin_segment::filter::bound::{Condition, Join, TestedList};
 
 use crate::context::Context;
 use crate::long_lists::LongLists;
@@ -19,6 +19,17 @@ pub(crate) struct Binder<'a> {
     pub patterns: Cell<usize>,
     pub lists: &'a LongLists,
     pub purpose: Purpose,
+    /// The one whose condition is being bound.
+    pub lambda: RefCell<Option<Lambda>>,
+}
+
+/// The condition of a `list_filter`.
+pub(crate) struct Lambda {
+    pub parameter: String,
+    /// The list whose elements that stands for.
+    pub field: i32,
+    /// The same, with the columns that have been named so far.
+    pub list: TestedList,
 }
 
 /// What a filter is for.
@@ -37,7 +48,19 @@ impl<'a> Binder<'a> {
         lists: &'a LongLists,
         purpose: Purpose,
     ) -> Self {
-        Self { schema, indexed, context, patterns: Cell::new(0), lists, purpose }
+        Self {
+            schema,
+            indexed,
+            context,
+            patterns: Cell::new(0),
+            lists,
+            purpose,
+            lambda: None.into(),
+        }
+    }
+
+    pub fn is_in_lambda(&self) -> bool {
+        self.lambda.borrow().is_some()
     }
 }
 

@@ -7,13 +7,14 @@ use lakepin_segment::filter::{FilterError, Key};
 use sqlparser::ast::{self, BinaryOperator, DataType, DateTimeField, Expr, Value};
 
 use crate::binder::Binder;
+use crate::elements::COUNTED;
 use crate::literal::{ComparedType, Literal};
 use crate::operand::Operand;
-use crate::syntax::{bare, plain_arguments};
+use crate::syntax::{bare, is_list_filter, plain_arguments};
 use crate::{interval, unsupported};
 
 pub(crate) const FUNCTIONS: &str = "the functions are lower, upper, floor, date_trunc, now, today, len, list_contains, \
-    list_has_any and list_has_all";
+    list_has_any, list_has_all and list_filter";
 pub(crate) const ARITHMETIC: &str =
     "an integer takes % n, and a date or timestamp takes + or - INTERVAL 7 DAY";
 const TIMESTAMP: ComparedType = ComparedType::Timestamp { nanos: false, zoned: false };
@@ -57,6 +58,7 @@ impl Binder<'_> {
                 })?;
                 truncated(argument(time)?, unit).ok_or_else(not_a_time)
             }
+            _ if is_list_filter(call) => Err(refused(COUNTED)),
             _ => Err(refused(FUNCTIONS)),
         }
     }

@@ -12,6 +12,7 @@ mod comparison;
 mod context;
 mod dialect;
 mod digits;
+mod elements;
 mod exact_key;
 mod function;
 mod interval;
@@ -26,6 +27,7 @@ mod size;
 mod subquery;
 mod syntax;
 mod temporal;
+mod tested;
 mod value;
 
 use iceberg::spec::{Schema, Type};

@@ -13,7 +13,7 @@ use crate::digits::Digits;
 use crate::function::FUNCTIONS;
 use crate::literal::{ComparedType, Literal};
 use crate::operand::{FilterColumn, Operand, OperandShape};
-use crate::syntax::{ListTest, bare, path_of, plain_arguments};
+use crate::syntax::{ListTest, bare, is_list_filter, path_of, plain_arguments};
 use crate::unsupported;
 
 const ONE_TYPE: &str = "give the list's values one type";
@@ -37,13 +37,8 @@ impl Binder<'_> {
         }
         values.retain(|value| *value != Literal::Null);
         let column = self.operand(list)?;
-        let Operand::Column(FilterColumn {
-            shape: OperandShape::List,
-            expression,
-            name,
-            scalar,
-            kind,
-        }) = &column
+        let Operand::Column(FilterColumn { shape: OperandShape::List, value, name, scalar, kind }) =
+            &column
         else {
             return Err(refused("its first argument is not a list column: use = or IN"));
         };
@@ -57,11 +52,19 @@ impl Binder<'_> {
         let (subject, equal) = self.equal_ranges(&column, &values)?;
         let each = equal.into_iter().map(|keys| subject.among(vec![keys], outcome));
         let all = Condition::joined(join_for(true, outcome), each);
-        Ok(Condition::joined(Join::All, [expression.is_null().is(false), all]))
+        Ok(Condition::joined(Join::All, [value.is_null().is(false), all]))
     }
 
     /// `len(list)`.
     pub fn length(&self, call: &Function, list: &Expr) -> Result<FilterColumn, FilterError> {
+        if self.is_in_lambda() {
+            return Err(unsupported(call, "a lambda tests one element, and lambdas do not nest"));
+        }
+        if let Expr::Function(filter) = bare(list)
+            && is_list_filter(filter)
+        {
+            return self.filtered_length(filter);
+        }
         let field = path_of(list).map(|path| resolve_path(&path, self.schema)).transpose()?;
         match field.and_then(|field| up_to_list(self.schema, field).pop()) {
             Some(list) if matches!(*list.field_type, Type::List(_)) => self.shape(list.id),
@@ -71,7 +74,8 @@ impl Binder<'_> {
 
     /// The shape of `expr`, if that names a struct or a list of structs.
     pub fn container(&self, expr: &Expr) -> Result<Option<FilterColumn>, FilterError> {
-        let field = path_of(expr).and_then(|path| resolve_path(&path, self.schema).ok());
+        let path = path_of(expr).filter(|_| !self.is_in_lambda());
+        let field = path.and_then(|path| resolve_path(&path, self.schema).ok());
         let outer = field.and_then(|field| up_to_list(self.schema, field).pop());
         let container = outer.filter(|it| !fields_in(&it.field_type).is_empty());
         container.map(|container| self.shape(container.id)).transpose()
@@ -97,11 +101,12 @@ impl Binder<'_> {
             is_of_element.then(|| [&list, &body[1..]].concat())
         };
         let remedy = "it can only take a field of a list's structs, as detections.label does";
-        let path = path().ok_or_else(|| unsupported(call, remedy))?;
+        let path =
+            path().filter(|_| !self.is_in_lambda()).ok_or_else(|| unsupported(call, remedy))?;
         self.column_of(resolve_path(&path, self.schema)?)
     }
 
-    fn shape(&self, field: i32) -> Result<FilterColumn, FilterError> {
+    pub fn shape(&self, field: i32) -> Result<FilterColumn, FilterError> {
         let name = name_of(self.schema, field);
         if !self.indexed.contains(&-field) {
             return Err(FilterError(format!(

@@ -97,6 +97,10 @@ impl Literal {
 }
 
 impl ComparedType {
+    pub fn has_number_keys(self) -> bool {
+        !matches!(self, Self::Text | Self::Uuid | Self::Binary)
+    }
+
     pub fn of_column(column: &PrimitiveType) -> Self {
         match column {
             PrimitiveType::Boolean => Self::Boolean,

@@ -9,6 +9,7 @@ use lakepin_segment::filter::bound::{
 use lakepin_segment::filter::{Expression, FilterError, Key};
 
 use crate::literal::{ComparedType, Literal};
+use crate::tested::Tested;
 
 pub(crate) enum Operand {
     Column(FilterColumn),
@@ -17,7 +18,7 @@ pub(crate) enum Operand {
 
 /// A filter column, or a function of one.
 pub(crate) struct FilterColumn {
-    pub expression: Expression,
+    pub value: Tested,
     pub name: String,
     /// The type of the column, of its list's elements or of its map's values.
     pub scalar: PrimitiveType,
@@ -43,9 +44,19 @@ impl FilterColumn {
             ComparedType::Date => PrimitiveType::Date,
             ComparedType::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
             ComparedType::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,
-            _ => self.scalar,
+            _ => self.scalar.clone(),
         };
-        Ok((self.expression, shown.into()))
+        Ok((self.expression()?, shown.into()))
+    }
+
+    /// Its values, for something other than a test.
+    pub fn expression(&self) -> Result<Expression, FilterError> {
+        self.value.clone().into_expression().ok_or_else(|| {
+            FilterError(format!(
+                "`{}` can only be tested, since it is of a list's elements; compare it with a value",
+                self.name
+            ))
+        })
     }
 
     pub fn is_a_map(&self) -> FilterError {
@@ -55,7 +66,7 @@ impl FilterColumn {
 
 /// What a comparison tests, once its type is settled.
 pub(crate) enum Subject {
-    Scalar(Expression),
+    Scalar(Tested),
     List(i32),
     Constant(Option<Key>),
 }
@@ -88,7 +99,7 @@ impl Operand {
     /// The value of `function` for it, which is of type `kind`. Quoted text counts as a string.
     pub fn applying(mut self, function: Function, kind: ComparedType) -> Self {
         match &mut self {
-            Self::Column(column) => column.expression.functions.push(function),
+            Self::Column(column) => column.value.apply([function]),
             Self::Literal(Literal::Null) => {}
             Self::Literal(Literal::Typed(_, key)) => *key = function.apply(key.as_ref()),
             Self::Literal(Literal::Quoted(text)) => {
@@ -111,7 +122,7 @@ impl Operand {
     /// Where its infinity lies, if it is a date or a timestamp.
     pub fn infinity(&self) -> i128 {
         match self {
-            Self::Column(column) if !column.expression.is_computed_time() => {
+            Self::Column(column) if !column.value.is_computed_time() => {
                 column.kind.infinity().unwrap_or(INFINITY)
             }
             _ => INFINITY,
@@ -149,9 +160,9 @@ impl Operand {
         };
         let (subject, kind) = match self {
             Self::Column(column) if column.shape == OperandShape::List => {
-                (Subject::List(column.expression.field), column.kind)
+                (Subject::List(column.value.field()), column.kind)
             }
-            Self::Column(column) => (Subject::Scalar(column.expression.clone()), column.kind),
+            Self::Column(column) => (Subject::Scalar(column.value.clone()), column.kind),
             Self::Literal(literal) => {
                 let (kind, key) = typed(literal)?.unzip();
                 (Subject::Constant(key), kind.unwrap_or(common))

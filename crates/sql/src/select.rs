@@ -3,6 +3,7 @@
 //! The parser never sees a subquery, since each of its parts would take kilobytes there. One token
 //! holds its text instead, which is read once the schema of its table is known.
 
+use foldhash::HashSet;
 use iceberg::spec::Schema;
 use lakepin_segment::filter::FilterError;
 use lakepin_segment::filter::bound::{excerpt, resolve_path};
@@ -143,12 +144,23 @@ impl Select {
             Token::Word(word) => Some(word.value.clone()),
             _ => None,
         };
+        // A lambda's parameter hides a table or a column of its name.
+        let parameters = tokens.windows(2).filter_map(|pair| match pair {
+            [lambda, name] if is_keyword(lambda, &[Keyword::LAMBDA]) => word(name),
+            [name, arrow] if *arrow == Token::Arrow => word(name),
+            _ => None,
+        });
+        let parameters: HashSet<_> = parameters.map(|name| name.to_ascii_lowercase()).collect();
+        let is_parameter = |it: &TokenWithSpan| {
+            word(it).is_some_and(|it| parameters.contains(&it.to_ascii_lowercase()))
+        };
         let qualifies = |tokens: &[TokenWithSpan], names: &[String]| {
             let is_named = |(name, pair): (&String, &[TokenWithSpan])| {
                 pair[1] == Token::Period
                     && word(&pair[0]).is_some_and(|it| it.eq_ignore_ascii_case(name))
             };
             tokens.len() > 2 * names.len()
+                && !(is_parameter(&tokens[0]) || is_parameter(&tokens[2 * names.len()]))
                 && names.iter().zip(tokens.chunks(2)).all(is_named)
                 && word(&tokens[2 * names.len()])
                     .is_some_and(|it| resolve_path(&[it], schema).is_ok())

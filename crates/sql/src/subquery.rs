@@ -66,9 +66,8 @@ impl Binder<'_> {
             self.context.open.lock().push(subquery);
             return Ok(Condition::Constant(false));
         };
-        column.expression.functions.extend(column.kind.cast_to_float(common));
-        let (is_null, is_listed) =
-            (column.expression.is_null(), column.expression.listed(result.list));
+        column.value.apply(column.kind.cast_to_float(common));
+        let (is_null, is_listed) = (column.value.is_null(), column.value.listed(result.list));
         Ok(match outcome {
             true => is_listed,
             false if !result.has_rows => Condition::Constant(true),
@@ -83,8 +82,9 @@ impl Binder<'_> {
         expr: &Expr,
         compared: &Compared,
     ) -> Result<(Selected, ComparedType), FilterError> {
-        let (FilterColumn { mut expression, name, scalar, kind, .. }, infinity) =
-            self.compared(expr)?;
+        let (column, infinity) = self.compared(expr)?;
+        let mut expression = column.expression()?;
+        let FilterColumn { name, scalar, kind, .. } = column;
         let common = kind.common_with(compared.kind).ok_or_else(|| {
             FilterError(format!(
                 "cannot compare `{}`, which is {}, with the selected `{name}`, which is {kind}",

@@ -61,6 +61,11 @@ impl ListTest {
     }
 }
 
+/// Whether it is `list_filter`, by any of DuckDB's names for that.
+pub(crate) fn is_list_filter(function: &Function) -> bool {
+    matches!(&*function.name.to_string().to_lowercase(), "list_filter" | "array_filter" | "filter")
+}
+
 /// The arguments of a call that has nothing else.
 pub(crate) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
     let arguments = any_arguments(function)?.iter().map(|argument| match argument {

@@ -1,7 +1,7 @@
 //! Binds an expression that stands for a value.
 
 use lakepin_segment::filter::FilterError;
-use lakepin_segment::filter::bound::{excerpt, go_on, resolve_path};
+use lakepin_segment::filter::bound::{excerpt, go_on};
 use sqlparser::ast::{
     BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, TypedString,
     UnaryOperator, Value,
@@ -36,9 +36,10 @@ impl Binder<'_> {
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Operand::Column),
             Expr::CompoundIdentifier(path) => self.column(path).map(Operand::Column),
             Expr::CompoundFieldAccess { root, access_chain } => {
-                let remedy = "only a map takes brackets, as in labels['key']; \
-                              test a list with list_contains, list_has_any or len";
-                self.entry(root, access_chain, depth)?.ok_or_else(|| unsupported(expr, remedy))
+                let remedy = "a map or a list takes one pair of brackets, outside any lambda, \
+                              as in labels['key'] or state[1]";
+                self.subscripted(root, access_chain, depth)?
+                    .ok_or_else(|| unsupported(expr, remedy))
             }
             _ if is_condition(expr) => Err(unsupported(
                 bare(expr),
@@ -83,7 +84,7 @@ impl Binder<'_> {
         match self.operand_at(expr, depth)? {
             Operand::Column(FilterColumn { shape: OperandShape::List, name, .. }) => {
                 Err(FilterError(format!(
-                    "`{name}` is a list; test it with list_contains({}, value), list_has_any, len or IS NULL",
+                    "`{name}` is a list; test it with list_contains({}, value), list_has_any, an index, len or IS NULL",
                     excerpt(expr)
                 )))
             }
@@ -97,7 +98,7 @@ impl Binder<'_> {
     /// An operand that is compared with a column, and so must not be one.
     pub fn literal(&self, expr: &Expr) -> Result<Literal, FilterError> {
         let name = match path_of(expr) {
-            Some(path) if resolve_path(&path, self.schema).is_err() => {
+            Some(path) if !self.is_column(&path) => {
                 let name = excerpt(path.join("."));
                 return Err(FilterError(format!(
                     "there is no column `{name}`; write a string in single quotes: '{name}', \

@@ -191,6 +191,11 @@ impl ColumnChecker {
             part.for_each_key(reads, segment.id(), |key, rows| {
                 add(field, self.hash(key), &mut rows.iter().copied());
             })?;
+            for (position, layer) in part.layers().iter().enumerate() {
+                layer.for_each_key(reads, segment.id(), |key, rows| {
+                    add(field, self.hash((position, key)), &mut rows.iter().copied());
+                })?;
+            }
         }
         let is_searched = |field| self.columns.texts.iter().any(|column| column.field == field);
         for column in segment.texts().words(reads)?.into_iter().filter(|it| is_searched(it.field)) {

@@ -57,6 +57,7 @@ impl Projection {
     ///
     /// A field in a list of structs is read as the list of its values. The negative of a list's or a
     /// struct's id reads its shape: the list's length or 0, and null where the field is null.
+    /// That of a scalar in a list reads the list of those once more.
     pub fn new(schema: &Schema, fields: &[i32], mapping: Option<&NameMapping>) -> Result<Self> {
         let mut targets = Vec::new();
         let mut columns = Vec::new();

@@ -16,11 +16,20 @@ pub struct TargetField {
 }
 
 impl TargetField {
-    /// A field's id stands for the field, and its negative for its shape.
+    /// A field's id stands for the field, and its negative for its shape. The negative of a scalar in a
+    /// list stands for the list of those.
     pub fn find(columns: &StructType, id: i32) -> Option<Self> {
-        let target = Self { path: path_to(columns, id.checked_abs()?)?, is_shape: id < 0 };
-        let has_shape = matches!(*target.field().field_type, Type::List(_) | Type::Struct(_));
-        (!target.is_shape || has_shape && !target.is_in_list()).then_some(target)
+        let own = id.checked_abs()?;
+        let mut target = Self { path: path_to(columns, own)?, is_shape: false };
+        let is_element = target.field().id != own;
+        match (&*target.field().field_type, id < 0) {
+            (_, false) => return (!is_element).then_some(target),
+            (Type::List(_), _) if is_element => return Some(target),
+            (Type::Primitive(_), _) => return target.is_in_list().then_some(target),
+            (Type::List(_) | Type::Struct(_), _) => target.is_shape = true,
+            _ => return None,
+        }
+        (!target.is_in_list()).then_some(target)
     }
 
     pub fn id(&self) -> i32 {
@@ -80,11 +89,15 @@ impl TargetField {
     }
 }
 
+/// That to a scalar element ends at its list.
 fn path_to(parent: &StructType, id: i32) -> Option<Vec<NestedFieldRef>> {
     parent.fields().iter().find_map(|field| match &*field.field_type {
         _ if field.id == id => Some(vec![field.clone()]),
         Type::Struct(inner) => Some([vec![field.clone()], path_to(inner, id)?].concat()),
         Type::List(ListType { element_field: element, .. }) => {
+            if element.id == id && element.field_type.is_primitive() {
+                return Some(vec![field.clone()]);
+            }
             let Type::Struct(inner) = &*element.field_type else { return None };
             Some([vec![field.clone(), element.clone()], path_to(inner, id)?].concat())
         }

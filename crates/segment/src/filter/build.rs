@@ -7,13 +7,15 @@ use arrow::error::ArrowError;
 use iceberg::arrow::type_to_arrow_type;
 use iceberg::spec::{PrimitiveType, Type};
 use indexmap::{Equivalent, IndexSet};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use lakepin_blocks::{ObjectWriter, to_bytes};
 
 use super::FilterPart;
 use super::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use super::elements::LAYERS;
 use super::expression::entry_key;
 use super::key::{Key, KeyRef, float_rank};
+use super::layers::{self, Element};
 use super::write::PartWriter;
 use crate::{BuildError, Numbering};
 
@@ -32,6 +34,10 @@ pub struct FilterBuilder {
     codes: Vec<i64>,
     /// The row of each of `codes`, by arrival.
     arrivals: Vec<u32>,
+    /// The position of each in its list, if this builds the column of a list's elements.
+    positions: Option<Vec<u32>>,
+    /// How many of those have no layer.
+    late_elements: usize,
     /// The distinct keys of a type that 64 bits cannot hold.
     interned: IndexSet<Key, foldhash::fast::RandomState>,
     /// The length of all their bytes.
@@ -47,8 +53,25 @@ impl FilterBuilder {
             scalar => (scalar, None),
         };
         let (scalar, map_key, list) = (scalar.clone(), map_key.cloned(), !column.is_primitive());
-        let (nulls, codes, arrivals, interned) = Default::default();
-        Self { scalar, map_key, list, rows: 0, nulls, codes, arrivals, interned, interned_bytes: 0 }
+        let (nulls, codes, arrivals, positions, interned) = Default::default();
+        Self {
+            scalar,
+            map_key,
+            list,
+            rows: 0,
+            nulls,
+            codes,
+            arrivals,
+            positions,
+            late_elements: 0,
+            interned,
+            interned_bytes: 0,
+        }
+    }
+
+    /// Starts the index of the elements of such a `column`, which is a list.
+    pub fn of_elements(column: &Type) -> Self {
+        Self { positions: Some(Vec::new()), ..Self::new(column) }
     }
 
     /// An estimate of the memory that it holds, with what it will write.
@@ -57,15 +80,21 @@ impl FilterBuilder {
         const VALUE_BYTES: usize = 16;
         // The key, its hash, and its place in a table that is half empty.
         const KEY_BYTES: usize = 64;
+        let positions = self.positions.as_deref().map_or(0, size_of_val);
         // A key's bytes are written once more, to a buffer that is copied as it grows.
-        (self.codes.len() * VALUE_BYTES + self.interned.len() * KEY_BYTES + 3 * self.interned_bytes)
-            as u64
+        (positions
+            + self.codes.len() * VALUE_BYTES
+            + self.interned.len() * KEY_BYTES
+            + 3 * self.interned_bytes) as u64
     }
 
     /// The same for what [`Self::finish`] takes beyond that, and gives back.
     pub fn sorting_bytes(&self) -> u64 {
-        (self.codes.len() * size_of::<i128>() + self.interned.len() * size_of::<(KeyRef, u32)>())
-            as u64
+        // The key of a late element is copied, after its position.
+        let late_key_bytes = 64 + self.interned_bytes / self.interned.len().max(1);
+        (self.late_elements * late_key_bytes
+            + self.codes.len() * size_of::<i128>()
+            + self.interned.len() * size_of::<(KeyRef, u32)>()) as u64
     }
 
     /// Adds the next rows.
@@ -107,9 +136,24 @@ impl FilterBuilder {
         let lists = lists.as_list::<i64>();
         let offsets = lists.offsets();
         let (start, end) = (offsets[0] as usize, offsets[lists.len()] as usize);
-        let arrivals = arrivals.iter().zip(offsets.lengths());
-        let arrivals = arrivals.flat_map(|(&arrival, len)| std::iter::repeat_n(arrival, len));
-        self.push_values(&lists.values().slice(start, end - start), arrivals)
+        let elements = || {
+            let lists = arrivals.iter().zip(offsets.lengths());
+            lists.flat_map(|(&arrival, len)| {
+                (0..len as u32).map(move |position| (position, arrival))
+            })
+        };
+        let values = lists.values().slice(start, end - start);
+        if let Some(positions) = &mut self.positions {
+            let nulls = values.logical_nulls();
+            let held = elements().enumerate().filter(|(index, (_, arrival))| {
+                arrival.is_some() && nulls.as_ref().is_none_or(|it| it.is_valid(*index))
+            });
+            for (_, (position, _)) in held {
+                self.late_elements += usize::from(position >= LAYERS);
+                positions.push(position);
+            }
+        }
+        self.push_values(&values, elements().map(|(_, arrival)| arrival))
     }
 
     /// Adds each entry whose value is not null, as one key.
@@ -173,7 +217,7 @@ impl FilterBuilder {
 
     /// Writes the index, with its rows as `numbering` numbers them.
     pub fn finish(self, numbering: &Numbering, out: &mut ObjectWriter) -> FilterPart {
-        let Self { scalar, list, rows, nulls, mut codes, arrivals, interned, .. } = self;
+        let Self { scalar, list, rows, nulls, mut codes, arrivals, positions, interned, .. } = self;
         let interned = interned.iter().map(Key::as_ref).zip(0..).sorted_unstable().collect_vec();
         if !interned.is_empty() {
             let rank_of =
@@ -186,16 +230,23 @@ impl FilterBuilder {
             None => Key::Number(code * unit),
         };
 
-        // One integer for a value and its row sorts faster than a pair does.
         let number_of = |arrival: u32| numbering.number_of[arrival as usize];
+        let nulls = nulls.into_iter().map(number_of).collect();
+        if let Some(positions) = positions {
+            let elements = izip!(positions, codes, arrivals).map(|(position, code, arrival)| {
+                Element { position, row: number_of(arrival), code }
+            });
+            return layers::write(elements.collect(), (rows, &nulls), key_of, out);
+        }
+
+        // One integer for a value and its row sorts faster than a pair does.
         let packed =
             |(code, arrival)| i128::from(code) << u32::BITS | i128::from(number_of(arrival));
         let mut sorted = codes.into_iter().zip(arrivals).map(packed).collect_vec();
         sorted.sort_unstable();
         sorted.dedup();
 
-        let mut writer =
-            PartWriter::new(rows, list, &nulls.into_iter().map(number_of).collect(), out);
+        let mut writer = PartWriter::new(rows, list, &nulls, out);
         let mut numbers = Vec::new();
         for tie in sorted.chunk_by(|a, b| a >> u32::BITS == b >> u32::BITS) {
             numbers.clear();

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use lakepin_blocks::{ObjectId, Reads, Result, StoredInput, all};
+use lakepin_blocks::{ITEM_STEPS, ObjectId, Reads, Result, StoredInput, all, go_on};
 
+use super::elements::{LAYERS, Multiplicities};
 use super::expression::KeyTest;
+use super::key::Key;
 use super::key_list::NamedList;
 use super::part::{BinRange, FilterPart};
-use super::predicate::{Condition, Join, Predicate, Within};
+use super::predicate::{Condition, ElementTest, Join, Predicate, Quantifier, Within};
+use super::ranges::KeyRanges;
 use crate::RowSet;
 use crate::rows::{Among, narrowed};
 
@@ -78,6 +81,8 @@ enum Undecided<'c, 'p> {
     Within(&'p FilterPart, &'c Within, Vec<BinRange>),
     Scanned(&'p FilterPart, &'c Within, &'c KeyTest),
     Listed(&'p FilterPart, &'c NamedList),
+    /// With the parts that it reads.
+    Elements(Vec<(i32, &'p FilterPart)>, &'c ElementTest),
     Not(Box<Self>),
     Joined(Join, Vec<Self>),
 }
@@ -99,6 +104,13 @@ impl<'c, 'p> Undecided<'c, 'p> {
                 .map_or(Self::Constant(false), |part| Self::Scanned(part, within, test)),
             Condition::Listed(field, list) => {
                 part_of(*field).map_or(Self::Constant(false), |part| Self::Listed(part, list))
+            }
+            Condition::Elements(test) if part_of(test.list.shape).is_none() => {
+                Self::Constant(false)
+            }
+            Condition::Elements(test) => {
+                let ids = [&test.list.shape].into_iter().chain(test.list.columns.keys());
+                Self::Elements(ids.filter_map(|&id| Some((id, part_of(id)?))).collect(), test)
             }
             Condition::Not(condition) => Self::new(condition, part_of).negated(),
             Condition::Joined(join, operands) => {
@@ -136,6 +148,7 @@ impl<'c, 'p> Undecided<'c, 'p> {
             // A subquery's result is a label that is kept in another table.
             Self::Constant(_) | Self::Null(_) | Self::Listed(..) => true,
             Self::Within(part, ..) | Self::Scanned(part, ..) => part.has_few_keys(),
+            Self::Elements(..) => false,
             Self::Not(plan) => plan.tests_only_labels(),
             Self::Joined(_, operands) => operands.iter().all(Self::tests_only_labels),
         }
@@ -151,6 +164,12 @@ impl<'c, 'p> Undecided<'c, 'p> {
             }
             Self::Scanned(part, within, test) => part.rows_passing(reads, object, within, test)?,
             Self::Listed(part, list) => part.rows_among(reads, object, list.as_set()?)?,
+            Self::Elements(parts, test) => {
+                let inputs = (object, StoredInput((), &parts[..]), *test);
+                Arc::unwrap_or_clone(reads.memo(inputs, |reads, (object, parts, test)| {
+                    ElementSearch { reads, object, parts: parts.1, test }.rows()
+                })?)
+            }
             Self::Not(plan) => return Ok(among.rows().and_not(&plan.run(reads, object, among)?)),
             Self::Joined(join, operands) => {
                 let run = |plan: &Self, among: Among| plan.run(reads, object, among);
@@ -163,6 +182,74 @@ impl<'c, 'p> Undecided<'c, 'p> {
             }
         };
         Ok(among.narrow(rows))
+    }
+}
+
+/// Puts the elements at each position of a list to a test in turn.
+struct ElementSearch<'a> {
+    reads: &'a Reads,
+    object: ObjectId,
+    /// The list's shape comes first.
+    parts: &'a [(i32, &'a FilterPart)],
+    test: &'a ElementTest,
+}
+
+impl ElementSearch<'_> {
+    fn rows(&self) -> Result<RowSet> {
+        let longest = self.parts[0].1.longest();
+        match &self.test.quantifier {
+            Quantifier::At(index) if !(1..=longest.into()).contains(&index.unsigned_abs()) => {
+                Ok(RowSet::empty())
+            }
+            &Quantifier::At(index @ 1..) => self.passing_at(index as u32 - 1),
+            Quantifier::At(index) => {
+                let (from_end, mut found) = (index.unsigned_abs() as u32, RowSet::empty());
+                all((from_end..=longest).map(|length| {
+                    let rows = self.with_lengths(length, Some(length + 1));
+                    let passing = self.passing_at(length - from_end);
+                    found = found.or(&rows?.and(&passing?));
+                    Ok(())
+                }))?;
+                Ok(found)
+            }
+            Quantifier::Count(wanted) => {
+                let (lists, mut counts) = (self.with_lengths(0, None), Multiplicities::default());
+                all(
+                    (0..longest).map(|position| self.passing_at(position).map(|it| counts.add(it)))
+                )?;
+                counts.rows_where(lists?, |count| wanted.holds_for(Key::Number(count.into())))
+            }
+        }
+    }
+
+    /// The rows that have an element at `position`, which passes.
+    fn passing_at(&self, position: u32) -> Result<RowSet> {
+        go_on(ITEM_STEPS)?;
+        let ElementTest { list, condition, .. } = self.test;
+        let passing = match position {
+            ..LAYERS => self.run(condition, &|id| self.part(id)?.layers.get(position as usize)),
+            _ => self.run(&condition.at_late(list, position), &|id| self.part(id)),
+        };
+        // A layer is null where a list has ended, too.
+        match Undecided::new(condition, &|_| None) {
+            Undecided::Constant(false) => passing,
+            _ => Ok(self.with_lengths(position + 1, None)?.and(&passing?)),
+        }
+    }
+
+    fn with_lengths(&self, least: u32, end: Option<u32>) -> Result<RowSet> {
+        let key = |length: u32| Key::Number(length.into());
+        let lengths = KeyRanges::new([(key(least), end.map(key))]);
+        self.run(&Condition::within(self.test.list.shape, false, lengths), &|id| self.part(id))
+    }
+
+    fn run(&self, condition: &Condition, part_of: PartOf) -> Result<RowSet> {
+        let among = Among::All(self.parts[0].1.rows);
+        Undecided::new(condition, part_of).run(self.reads, self.object, among)
+    }
+
+    fn part(&self, id: i32) -> Option<&FilterPart> {
+        self.parts.iter().find(|(other, _)| *other == id).map(|(_, part)| *part)
     }
 }
 

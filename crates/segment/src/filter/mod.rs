@@ -10,6 +10,7 @@ mod by_code;
 mod by_row;
 mod calendar;
 mod columns;
+mod elements;
 mod evaluate;
 mod expression;
 mod facets;
@@ -21,6 +22,7 @@ mod key;
 mod key_list;
 mod key_set;
 mod keyed;
+mod layers;
 mod measuring;
 mod nesting;
 mod number;
@@ -51,7 +53,9 @@ pub use key::Key;
 pub use key_list::{KeyList, KeyPage, KeyUnion, ListName, NamedList};
 pub use key_set::KeySet;
 pub use keyed::ValueReach;
-pub use nesting::{column_path, column_type, is_shape, shapes_of, type_name};
+pub use nesting::{
+    column_path, column_type, elements_of, is_elements, is_shape, shapes_of, type_name,
+};
 pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
@@ -68,12 +72,13 @@ pub mod bound {
         NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND, TimeUnit,
     };
     pub use super::columns::{check_indexed, name_of, resolve_path, type_of};
+    pub use super::elements::{ElementColumn, TestedList};
     pub use super::expression::{Function, lower};
     pub use super::key::{float_of_rank, float_rank};
     pub use super::nesting::{fields_in, up_to_list};
     pub use super::number::{Exact, MAX_DIGITS, digits_cast_to, rounded_digits};
     pub use super::pattern::{Pattern, PatternPiece};
-    pub use super::predicate::{Condition, Join};
+    pub use super::predicate::{Condition, Join, Quantifier};
     pub use super::ranges::{KeyRange, KeyRanges};
     pub use super::refusal::{excerpt, go_on};
     pub use super::selected::Conversion;

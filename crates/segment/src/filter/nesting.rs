@@ -3,11 +3,14 @@
 //! The values of a field tell neither how long a list around it is, nor whether a struct around it is
 //! null. So an index also has a column for the *shape* of each: a list's length, or 0 for a struct,
 //! and null where that is null. Its id is the negative of the field's.
+//!
+//! Nor do they tell where in a list each lies. So a list of values also has a column for its *elements*.
+//! Its id is the negative of that of the scalar field that holds them: the list's element, or its struct's field.
 
 use iceberg::spec::{ListType, NestedField, NestedFieldRef, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 
-/// Whether the filter column `field` is the shape of another field.
+/// Whether the filter column `field` is the shape or the elements of another field.
 pub fn is_shape(field: i32) -> bool {
     field < 0
 }
@@ -19,10 +22,30 @@ pub fn shapes_of(schema: &Schema, fields: &[i32]) -> Vec<i32> {
     shaped.map(|field| -field.id).unique().collect()
 }
 
+/// The column of the elements of the filter column `field`, if that is a list.
+pub fn elements_of(schema: &Schema, field: i32) -> Option<i32> {
+    match (&*schema.field_by_id(field)?.field_type, column_type(schema, field)?) {
+        (Type::List(list), _) => Some(-list.element_field.id),
+        (_, Type::List(_)) => Some(-field),
+        _ => None,
+    }
+}
+
+/// Whether the filter column `field` is the elements of a list.
+pub fn is_elements(schema: &Schema, field: i32) -> bool {
+    let scalar = field.checked_neg().and_then(|id| schema.field_by_id(id));
+    is_shape(field) && scalar.is_some_and(|it| it.field_type.is_primitive())
+}
+
 /// The type of a row's value of `field`. That of a field in a list of structs is a list.
 pub fn column_type(schema: &Schema, field: i32) -> Option<Type> {
     if is_shape(field) {
-        return schema.field_by_id(field.checked_neg()?).map(|_| PrimitiveType::Int.into());
+        let own = schema.field_by_id(field.checked_neg()?)?;
+        let element = || NestedField::list_element(own.id, Type::clone(&own.field_type), false);
+        return Some(match is_elements(schema, field) {
+            true => Type::List(ListType::new(element().into())),
+            false => PrimitiveType::Int.into(),
+        });
     }
     let path = path_to(schema.as_struct().fields(), field)?;
     let (own, around) = path.split_last()?;

@@ -10,7 +10,7 @@ use super::bin::{ParsedBin, Posting};
 use super::key::Key;
 use super::key_set::KeySet;
 use super::part::FilterPart;
-use super::predicate::{Condition, Join, Predicate};
+use super::predicate::{Condition, ElementTest, Join, Predicate, Quantifier};
 use super::write::PartWriter;
 use crate::{RowSet, Set};
 
@@ -88,13 +88,31 @@ impl Condition {
                 may_pass(Test::NullOrWithin(within.field, others.as_set()))
             }
             Self::Listed(field, list) if wanted => may_pass(Test::Within(*field, list.as_set()?)),
-            Self::Scanned(..) | Self::Listed(..) => Ok(groups.clone()),
+            Self::Elements(test) if wanted && test.needs_an_element()? => {
+                test.condition.may_be(true, groups, &|of_element| match of_element {
+                    Test::Within(id, keys) => {
+                        may_pass(Test::Within(test.list.columns[&id].field, keys))
+                    }
+                    _ => Ok(groups.clone()),
+                })
+            }
+            Self::Scanned(..) | Self::Listed(..) | Self::Elements(_) => Ok(groups.clone()),
             Self::Not(condition) => condition.may_be(!wanted, groups, may_pass),
             Self::Joined(join, operands) => {
                 let sets = all(operands.iter().map(|it| it.may_be(wanted, groups, may_pass)))?;
                 let needs_all = (*join == Join::All) == wanted;
                 Ok(if needs_all { S::in_all(sets) } else { S::in_any(sets) })
             }
+        }
+    }
+}
+
+impl ElementTest {
+    /// Whether it fails unless some element passes.
+    fn needs_an_element(&self) -> Result<bool> {
+        match &self.quantifier {
+            Quantifier::At(_) => Ok(true),
+            Quantifier::Count(wanted) => Ok(!wanted.holds_for(Key::Number(0))?),
         }
     }
 }

@@ -38,6 +38,9 @@ pub struct FilterPart {
     /// Absent where reading the bins of a wide range costs little.
     pub(super) slices: Vec<Block>,
     pub(crate) inlined: Inlined,
+    /// Those of a column of elements. A header lists them after it, under the same id.
+    #[serde(skip)]
+    pub(super) layers: Vec<FilterPart>,
 }
 
 /// Tells apart the parts of one segment. Those without a bin are null throughout, and so are alike.

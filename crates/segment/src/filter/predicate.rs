@@ -7,7 +7,9 @@ use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use super::FilterError;
+use super::elements::{LAYERS, TestedList};
 use super::expression::{Expression, KeyTest, ValueTest};
+use super::key::KeyRef;
 use super::key_list::NamedList;
 use super::pattern::Pattern;
 use super::ranges::KeyRanges;
@@ -64,6 +66,28 @@ pub enum Condition {
     Scanned(Within, KeyTest),
     /// The field's value is in the list.
     Listed(i32, NamedList),
+    /// Some elements of a list meet a condition.
+    Elements(#[serde(deserialize_with = "nested")] Box<ElementTest>),
+}
+
+/// Holds only for lists that are not null.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ElementTest {
+    /// What is tested.
+    pub list: TestedList,
+    /// Which of its elements must pass.
+    pub quantifier: Quantifier,
+    /// That of one element, in which the list's columns are scalars.
+    pub condition: Condition,
+}
+
+/// Which elements of a list must pass.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Quantifier {
+    /// The one at this index, which the list must have. 1 is the first and -1 the last.
+    At(i64),
+    /// Any, whose number meets this condition. It is written as one on the list's length.
+    Count(Condition),
 }
 
 /// How conditions are joined.
@@ -107,6 +131,11 @@ impl Condition {
         Self::Within(Within { field, list, digest: ObjectId::derived(&keys), keys })
     }
 
+    /// The elements of `list` that the `quantifier` asks for meet `condition`.
+    pub fn of_elements(list: TestedList, quantifier: Quantifier, condition: Self) -> Self {
+        Self::Elements(Box::new(ElementTest { list, quantifier, condition }))
+    }
+
     /// Itself if `wanted`, otherwise its opposite.
     pub fn is(self, wanted: bool) -> Self {
         match self {
@@ -121,6 +150,7 @@ impl Condition {
     /// chain of equalities one list.
     pub fn joined(join: Join, operands: impl IntoIterator<Item = Self>) -> Self {
         let mut keys_of: BTreeMap<(i32, bool), Vec<KeyRanges>> = BTreeMap::new();
+        let mut of_element = BTreeMap::<(i32, i64), (TestedList, Vec<Self>)>::new();
         let mut others = Vec::new();
         let flattened = operands.into_iter().flat_map(|operand| match operand {
             Self::Joined(inner, operands) if inner == join => operands,
@@ -132,9 +162,19 @@ impl Condition {
                 Self::Within(Within { field, list, keys, .. }) if !list || join == Join::Any => {
                     keys_of.entry((field, list)).or_default().push(keys);
                 }
+                Self::Elements(test) if let Quantifier::At(index) = test.quantifier => {
+                    let ElementTest { list, condition, .. } = *test;
+                    let merged = of_element.entry((list.shape, index));
+                    let (tested, conditions) = merged.or_insert_with(|| (list.clone(), Vec::new()));
+                    tested.columns.extend(list.columns);
+                    conditions.push(condition);
+                }
                 operand => others.push(operand),
             }
         }
+        others.extend(of_element.into_iter().map(|((_, index), (list, conditions))| {
+            Self::of_elements(list, Quantifier::At(index), Self::joined(join, conditions))
+        }));
         others.extend(keys_of.into_iter().map(|((field, list), sets)| match join {
             Join::All => Self::within(field, list, KeyRanges::intersection(sets)),
             Join::Any => Self::within(field, list, KeyRanges::union(sets)),
@@ -149,11 +189,48 @@ impl Condition {
         }
     }
 
+    /// Whether it holds where its one column has `key`.
+    pub(super) fn holds_for(&self, key: KeyRef<'_>) -> lakepin_blocks::Result<bool> {
+        Ok(match self {
+            Self::Constant(value) => *value,
+            Self::Null(_) | Self::Elements(_) => false,
+            Self::Within(within) => within.keys.at(key).0,
+            Self::Scanned(within, test) => within.keys.at(key).0 && test.passes(key)?,
+            Self::Listed(_, list) => list.keys()?.seeker().first_from(key) == Some(key),
+            Self::Not(condition) => !condition.holds_for(key)?,
+            Self::Joined(join, operands) => {
+                let outcomes = lakepin_blocks::all(operands.iter().map(|it| it.holds_for(key)))?;
+                outcomes.contains(&join.decisive()) == join.decisive()
+            }
+        })
+    }
+
+    /// The same condition of an element of `list`, for one at a `position` that has no layer.
+    pub(super) fn at_late(&self, list: &TestedList, position: u32) -> Self {
+        let late = |of: &Expression| list.columns[&of.field].at_late(position, of);
+        let column = |field| late(&Expression::column(field));
+        match self {
+            Self::Constant(_) | Self::Elements(_) => self.clone(),
+            Self::Null(field) => column(*field).is_null(),
+            Self::Within(within) => column(within.field).within(within.keys.clone()),
+            Self::Scanned(within, KeyTest { expression, test }) => {
+                let keys = column(within.field).preimage(&within.keys).unwrap_or_default();
+                late(expression).scanned(keys, test.clone())
+            }
+            Self::Listed(field, list) => column(*field).listed(list.clone()),
+            Self::Not(condition) => condition.at_late(list, position).is(false),
+            Self::Joined(join, operands) => {
+                Self::Joined(*join, operands.iter().map(|it| it.at_late(list, position)).collect())
+            }
+        }
+    }
+
     fn add_lists<'a>(&'a self, lists: &mut Vec<&'a NamedList>) {
         match self {
             Self::Constant(_) | Self::Null(_) | Self::Within(_) => {}
             Self::Scanned(_, test) => lists.extend(test.list()),
             Self::Listed(_, list) => lists.push(list),
+            Self::Elements(test) => test.conditions().for_each(|it| it.add_lists(lists)),
             Self::Not(condition) => condition.add_lists(lists),
             Self::Joined(_, operands) => operands.iter().for_each(|it| it.add_lists(lists)),
         }
@@ -163,6 +240,10 @@ impl Condition {
         match self {
             Self::Constant(_) | Self::Null(_) | Self::Within(_) => false,
             Self::Scanned(..) | Self::Listed(..) => true,
+            Self::Elements(test) => match test.quantifier {
+                Quantifier::At(index @ 1..) => index > LAYERS.into() || test.condition.scans_keys(),
+                _ => true,
+            },
             Self::Not(condition) => condition.scans_keys(),
             Self::Joined(_, operands) => operands.iter().any(Self::scans_keys),
         }
@@ -172,9 +253,17 @@ impl Condition {
         match self {
             Self::Constant(_) => 0,
             Self::Null(_) | Self::Within(_) | Self::Scanned(..) | Self::Listed(..) => 1,
+            Self::Elements(test) => test.conditions().map(Self::tests).sum::<usize>().max(1),
             Self::Not(condition) => condition.tests(),
             Self::Joined(_, operands) => operands.iter().map(Self::tests).sum(),
         }
+    }
+}
+
+impl ElementTest {
+    fn conditions(&self) -> impl Iterator<Item = &Condition> {
+        let of_count = if let Quantifier::Count(it) = &self.quantifier { Some(it) } else { None };
+        [&self.condition].into_iter().chain(of_count)
     }
 }
 

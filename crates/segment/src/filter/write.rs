@@ -48,6 +48,7 @@ impl<'a> PartWriter<'a> {
             bins: vec![],
             slices: vec![],
             inlined: Inlined::default(),
+            layers: vec![],
         };
         let open = EntriesWriter::default();
         Self { out, offset, part, open, written: None, rows_by_bin: vec![0] }

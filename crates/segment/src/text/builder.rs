@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayAccessor, AsArray};
 use arrow::datatypes::DataType;
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -24,6 +24,8 @@ const LEAST_BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 22 
 const LENGTHS_BLOCK_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 /// Keeps every count within `u32`, and every entry within a block.
 const MAX_TOKENS: u64 = 1 << 30;
+/// Stands between the tokens of two strings of a list. It takes a position, so no phrase spans it.
+const GAP: u32 = u32::MAX;
 
 /// Builds the text part of a segment from one column. It holds four bytes for each token, and none
 /// for a text that repeats the one before it.
@@ -36,6 +38,7 @@ pub struct TextBuilder {
     /// Each row's share of `tokens`, unless it is null.
     rows: Vec<Option<Range<u32>>>,
     token_count: u64,
+    has_gaps: bool,
 }
 
 impl TextBuilder {
@@ -55,52 +58,73 @@ impl TextBuilder {
             + self.vocabulary.terms.len() as u64 * TERM_BYTES
     }
 
-    /// Adds the next rows.
+    /// Adds the next rows, which are strings or lists of those.
     pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
-        match array.data_type() {
-            DataType::Utf8 => self.push_texts(array.as_string::<i32>()),
-            DataType::LargeUtf8 => self.push_texts(array.as_string::<i64>()),
-            DataType::Utf8View => self.push_texts(array.as_string_view()),
+        let strings = array.as_list_opt::<i32>().map_or(array, |lists| lists.values());
+        match strings.data_type() {
+            DataType::Utf8 => self.push_texts(array, strings.as_string::<i32>()),
+            DataType::LargeUtf8 => self.push_texts(array, strings.as_string::<i64>()),
+            DataType::Utf8View => self.push_texts(array, strings.as_string_view()),
             other => {
                 Err(BuildError::Values(format!("a text column must hold strings, not {other}")))
             }
         }
     }
 
+    /// `strings` are the rows of `array`, or the elements of its lists.
     fn push_texts<'a>(
         &mut self,
-        texts: impl IntoIterator<Item = Option<&'a str>>,
+        array: &dyn Array,
+        strings: impl ArrayAccessor<Item = &'a str>,
     ) -> Result<(), BuildError> {
-        let Self { vocabulary, splitter, tokens, rows, token_count } = self;
-        let (mut previous, mut share) = ("", 0..0);
-        for text in texts {
-            if let Some(text) = text {
-                if text != previous {
-                    let start = tokens.len() as u32;
-                    let words = vocabulary.analyzer.words;
-                    splitter.split(words, text, |word| tokens.push(vocabulary.id_of(word)));
-                    (previous, share) = (text, start..tokens.len() as u32);
-                }
-                *token_count += share.len() as u64;
+        let Self { vocabulary, splitter, tokens, rows, token_count, has_gaps } = self;
+        let (lists, nulls) = (array.as_list_opt::<i32>(), array.nulls());
+        let of_row = |row: usize| {
+            let start = |row| lists.map_or(row, |lists| lists.value_offsets()[row] as usize);
+            (start(row)..start(row + 1))
+                .filter(|at| strings.is_valid(*at))
+                .map(|at| strings.value(at))
+        };
+        let (mut previous, mut share, mut length) = (None, 0..0, 0);
+        for row in 0..array.len() {
+            if nulls.is_some_and(|nulls| nulls.is_null(row)) {
+                rows.push(None);
+                continue;
             }
+            if previous.is_none_or(|previous| of_row(previous).ne(of_row(row))) {
+                let (start, words, mut gaps) = (tokens.len(), vocabulary.analyzer.words, 0);
+                for text in of_row(row) {
+                    if tokens[start..].last().is_some_and(|last| *last != GAP) {
+                        tokens.push(GAP);
+                        (gaps, *has_gaps) = (gaps + 1, true);
+                    }
+                    splitter.split(words, text, |word| tokens.push(vocabulary.id_of(word)));
+                }
+                (previous, share) = (Some(row), start as u32..tokens.len() as u32);
+                length = share.len() - gaps;
+            }
+            *token_count += length as u64;
             if *token_count > MAX_TOKENS {
                 return Err(BuildError::Values(format!(
                     "one segment may hold {MAX_TOKENS} words of a column; lower --max-segment-rows"
                 )));
             }
-            rows.push(text.map(|_| share.clone()));
+            rows.push(Some(share.clone()));
         }
         Ok(())
     }
 
     /// Writes the part: lengths, then each term's rows and repeats, then positions.
     pub fn finish(self, numbering: &Numbering, out: &mut ObjectWriter) -> TextPart {
-        let Self { vocabulary, mut tokens, rows, token_count, .. } = self;
+        let Self { vocabulary, mut tokens, rows, token_count, has_gaps, .. } = self;
         let terms = vocabulary.sort(&mut tokens);
         let share_of = |&arrival: &u32| rows[arrival as usize].clone();
         let shares = numbering.arrival_of.iter().map(share_of).collect_vec();
-        let lengths = shares.iter().map(|share| share.as_ref().map(|share| share.len() as u32));
-        let lengths = Lengths::encode(lengths);
+        let length = |share: &Range<u32>| match &tokens[share.start as usize..share.end as usize] {
+            ids if has_gaps => ids.iter().filter(|id| **id != GAP).count() as u32,
+            ids => ids.len() as u32,
+        };
+        let lengths = Lengths::encode(shares.iter().map(|share| share.as_ref().map(length)));
         let lengths = lengths.chunks(LENGTHS_BLOCK_BYTES).map(|bytes| out.block(bytes)).collect();
 
         let mut postings = DictionaryWriter::default();
@@ -165,7 +189,7 @@ impl Vocabulary {
     fn sort(self, ids: &mut [u32]) -> Vec<Box<str>> {
         let (terms, old_ids): (_, Vec<u32>) = self.terms.into_iter().sorted_unstable().unzip();
         let new_ids = Numbering::new(old_ids).number_of;
-        ids.iter_mut().for_each(|id| *id = new_ids[*id as usize]);
+        ids.iter_mut().filter(|id| **id != GAP).for_each(|id| *id = new_ids[*id as usize]);
         terms
     }
 }
@@ -202,7 +226,7 @@ impl TermIds<'_> {
     /// How often each of `terms` ids occurs.
     fn count(&self, terms: usize) -> Vec<u32> {
         let mut counts = vec![0; terms];
-        self.rows().for_each(|row| row.iter().for_each(|&id| counts[id as usize] += 1));
+        self.rows().flatten().filter(|id| **id != GAP).for_each(|&id| counts[id as usize] += 1);
         counts
     }
 

@@ -351,7 +351,7 @@ fn refusals_name_the_part_and_the_remedy() {
         ("model::DATE = today()", "only a timestamp can be cast"),
         ("labels = 'a'", "as in labels['key']"),
         ("labels[1] = 'a'", "a key of `labels` is a string"),
-        ("tags[1] = 'a'", "only a map takes brackets"),
+        ("model[1] = 'a'", "a map or a list takes one pair of brackets"),
         ("small::DOUBLE = 1", "compare the column itself"),
         ("small = 1::DOUBLE", "without a cast"),
         ("list_contains(tags, NULL)", "no element equals NULL"),

@@ -57,6 +57,9 @@ pub struct Definition {
     /// Whether it was declared before there was a choice of words. An alter then gives it the default ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_unchosen_words: bool,
+    /// Whether its lists have their elements indexed. One from before gains that by any alter.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_elements: bool,
     /// The columns' names when they were declared, for speaking of those that were dropped since.
     pub names: BTreeMap<i32, String>,
     /// The most rows that a segment may have.
@@ -120,6 +123,7 @@ impl Definition {
             columns,
             without_default,
             has_unchosen_words: false,
+            has_elements: true,
             names,
             max_segment_rows,
             location,
@@ -144,7 +148,7 @@ impl Definition {
             && self.without_default == other.without_default
     }
 
-    /// What its flags gave before lists and structs had their shapes indexed.
+    /// What its flags gave before lists and structs had their shapes and elements indexed.
     pub(crate) fn without_shapes(&self) -> Self {
         Self { columns: self.columns.only(|field| !filter::is_shape(field)), ..self.clone() }
     }
@@ -227,7 +231,7 @@ impl IndexSpec {
             columns.vectors.push(VectorColumn { field, metric });
         }
         for &(ref name, analyzer) in &self.texts {
-            let field = field(name, is_text, "a text column is a string")?;
+            let field = field(name, is_text, "a text column is a string or a list of strings")?;
             columns.texts.push(TextColumn { field, analyzer });
         }
         for name in &self.filters {
@@ -237,8 +241,11 @@ impl IndexSpec {
                 columns.filters.push(field);
             }
         }
-        let shapes = filter::shapes_of(schema, &columns.filters);
-        columns.filters = columns.filters.into_iter().unique().chain(shapes).collect();
+        let named = columns.filters.into_iter().unique().collect_vec();
+        let elements =
+            named.iter().filter_map(|field| filter::elements_of(schema, *field)).collect();
+        let shapes = filter::shapes_of(schema, &named);
+        columns.filters = [named, shapes, elements].concat();
         let vectors = columns.vectors.iter().map(|column| column.field).duplicates();
         let texts = columns.texts.iter().map(|column| column.field).duplicates();
         if let Some(twice) = vectors.chain(texts).next() {
@@ -267,5 +274,7 @@ pub(crate) fn can_be_vector(found: &Type) -> bool {
 }
 
 pub(crate) fn is_text(found: &Type) -> bool {
-    *found == Type::Primitive(PrimitiveType::String)
+    let strings =
+        if let Type::List(list) = found { &*list.element_field.field_type } else { found };
+    *strings == Type::Primitive(PrimitiveType::String)
 }

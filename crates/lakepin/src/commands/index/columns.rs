@@ -19,7 +19,7 @@ pub struct ColumnFlags {
     /// cosine, l2 or dot: once for all vector columns, or once for each [default: cosine]
     #[arg(long, value_name = "METRIC", value_delimiter = ',')]
     metric: Vec<Metric>,
-    /// Strings, to search by words
+    /// Strings or lists of strings, to search by words
     #[arg(long, value_name = "COL,…")]
     text: Option<Vec<ColumnList>>,
     /// The text columns whose English words are stemmed

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use iceberg::spec::{Schema, TableMetadata, Type};
 use itertools::Itertools;
-use lakepin_segment::filter::{check_indexable, column_type, is_shape, shapes_of};
+use lakepin_segment::filter::{check_indexable, column_type, elements_of, is_shape, shapes_of};
 use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
 use crate::stored::definition::line::DefinitionLine;
@@ -49,7 +49,9 @@ impl Definition {
         let heirs = named.into_iter().filter_map(|field| heir(field, &is_indexable));
         let mut filters = heirs.unique().collect_vec();
         if !shapes.is_empty() {
-            filters.extend(shapes_of(schema, &filters));
+            let elements = filters.iter().filter_map(|field| elements_of(schema, *field));
+            let elements = elements.filter(|_| this.has_elements).collect_vec();
+            filters.extend(shapes_of(schema, &filters).into_iter().chain(elements));
         }
         Columns {
             vectors: vectors.map(|(field, it)| VectorColumn { field, ..*it }).collect(),
