@@ -32,17 +32,12 @@ impl SegmentSummary {
 
     /// Reads what it needs of `segment`, in one wave. `schema` types the segment's columns.
     pub fn of(reads: &Reads, segment: &Segment, schema: &Schema) -> Result<Self> {
-        let texts = segment.texts().outlines(reads);
+        let texts = SegmentPostings::with_outlines(reads, segment);
         let columns = all(segment.filters().map(|(field, part)| {
             Ok((field, ColumnSummary::of(reads, segment, part, kind_of(schema, field))?))
         }));
-        let (texts, columns) = (texts?, columns?);
-        Ok(Self {
-            segment: segment.id(),
-            texts,
-            columns,
-            postings: SegmentPostings::of(reads, segment)?,
-        })
+        let ((postings, texts), columns) = (texts?, columns?);
+        Ok(Self { segment: segment.id(), texts, columns, postings })
     }
 }
 

@@ -8,7 +8,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray};
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray};
+use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type,
     Time64MicrosecondType, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
@@ -32,13 +33,23 @@ const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 pub fn of_rows(fields: &[i32], columns: &[ArrayRef], rows: usize) -> Result<Vec<Fingerprint>> {
     let mut sums = vec![0; rows];
     for (field, column) in fields.iter().zip(columns) {
-        let hash = hasher(column)?;
-        for (row, sum) in sums.iter_mut().enumerate().filter(|(row, _)| column.is_valid(*row)) {
-            let in_field = [hash(row), *field as u128].map(u128::to_le_bytes);
-            *sum = xxh3_128(in_field.as_flattened()).wrapping_add(*sum);
+        let (hash, changes, mut term) = (hasher(column)?, changes(column), 0);
+        for (row, sum) in sums.iter_mut().enumerate() {
+            if row == 0 || changes.as_ref().is_none_or(|changes| changes.value(row - 1)) {
+                let in_field = || [hash(row), *field as u128].map(u128::to_le_bytes);
+                term = if column.is_valid(row) { xxh3_128(in_field().as_flattened()) } else { 0 };
+            }
+            *sum = term.wrapping_add(*sum);
         }
     }
     Ok(sums)
+}
+
+/// Whether each row but the first differs in any bit from the one before, if that is quick to tell.
+/// Most labels stay the same for many rows.
+fn changes(column: &ArrayRef) -> Option<BooleanArray> {
+    let pairs = column.len().checked_sub(1).filter(|_| !column.data_type().is_nested())?;
+    distinct(&column.slice(0, pairs), &column.slice(1, pairs)).ok()
 }
 
 /// Lays `fingerprints` out as an object. Its blocks are of one size, so its header says nothing.
@@ -227,6 +238,14 @@ mod tests {
     #[test]
     fn a_row_hashes_alike_in_any_batch() {
         assert_eq!(of_column(vectors())[1..3], of_column(vectors().slice(1, 2)));
+        let mut random = fastrand::Rng::with_seed(1);
+        let numbers = [None, Some(0.0), Some(-0.0), Some(f32::NAN), Some(-f32::NAN), Some(1.0)];
+        let numbers = Float32Array::from_iter((0..300).map(|_| random.choice(numbers).unwrap()));
+        for kind in [DataType::Float32, DataType::Int64, DataType::Utf8, DataType::Boolean] {
+            let column = cast(&numbers, &kind).unwrap();
+            let alone = (0..column.len()).flat_map(|row| of_column(column.slice(row, 1)));
+            assert_eq!(of_column(column.clone()), alone.collect_vec(), "{kind}");
+        }
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod mask;
 mod nested;
 mod packed;
 mod prefetch;
+mod radix;
 mod row_map;
 mod rows;
 mod segment;

@@ -9,7 +9,7 @@ use lakepin_segment::DictionaryWriter;
 use lakepin_segment::text::Class;
 
 use super::sequence::SequenceWriter;
-use super::spans::{RowSpan, SetWriter, sift};
+use super::spans::{RowSpan, SetWriter};
 use super::{
     ColumnPostings, MOST_RUN_ROWS, PostingsHead, PostingsReader, SegmentPostings, WordLists,
 };
@@ -222,10 +222,7 @@ fn merge_word(
         for (_, source, list) in parts {
             let mut rows = source.reader().cursor(&list.rows);
             for &(kept, start) in &source.moves[list.band].1 {
-                let moved = |number: u32| number - kept.start + start;
-                sift::<true>(&mut rows, &[kept], |span| {
-                    set.push(RowSpan { start: moved(span.start), end: moved(span.end) }, out);
-                })?;
+                set.copy(&mut rows, kept, start.wrapping_sub(kept.start), out)?;
             }
         }
         if !set.is_empty() {

@@ -204,6 +204,24 @@ impl SequenceWriter {
         self.values.push(value);
     }
 
+    /// The same for several `values`, with `shift` added to each.
+    #[inline]
+    pub fn extend(&mut self, mut values: &[u32], shift: u32, out: &mut ObjectWriter) {
+        while !values.is_empty() {
+            if self.values.len() == PAGE {
+                self.write_page(out);
+            }
+            let some;
+            (some, values) = values.split_at(values.len().min(PAGE - self.values.len()));
+            self.values.extend(some.iter().map(|value| value.wrapping_add(shift)));
+        }
+    }
+
+    /// The last number so far, which is in no page yet.
+    pub fn last_mut(&mut self) -> Option<&mut u32> {
+        self.values.last_mut()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.values.is_empty()
     }

@@ -102,38 +102,75 @@ pub fn sifted<const INSIDE: bool>(
 #[derive(Default)]
 pub struct SetWriter {
     numbers: SequenceWriter,
-    open: Option<RowSpan>,
+    room: Vec<u32>,
 }
 
 impl SetWriter {
-    /// Adds rows beyond all earlier ones.
-    #[inline]
-    pub fn push(&mut self, span: RowSpan, out: &mut ObjectWriter) {
-        match &mut self.open {
-            Some(open) if open.end == span.start => open.end = span.end,
-            _ => {
-                self.close(out);
-                self.open = Some(span);
-            }
+    /// Writes a whole set, of ascending `rows`.
+    pub fn write(&mut self, rows: &[u32], head: &mut Vec<u8>, out: &mut ObjectWriter) {
+        self.room.resize(self.room.len().max(rows.len() + 1), 0);
+        // Every number is written. One replaces the one before if both are odd, which needs no branch.
+        let (room, mut count, mut next, mut was_odd) =
+            (&mut self.room[..], 0usize, u32::MAX, false);
+        for &row in rows {
+            let is_odd = row == next;
+            count = count.wrapping_sub(usize::from(is_odd & was_odd));
+            room[count] = row << 1 | u32::from(is_odd);
+            (count, next, was_odd) = (count + 1, row.wrapping_add(1), is_odd);
         }
+        self.numbers.extend(&room[..count], 0, out);
+        self.finish(head, out);
+    }
+
+    /// Adds those of some `rows` that are in `set`, with `shift` added to each. They then lie beyond all
+    /// earlier ones.
+    pub fn copy(
+        &mut self,
+        set: &mut PostingCursor,
+        RowSpan { mut start, end }: RowSpan,
+        shift: u32,
+        out: &mut ObjectWriter,
+    ) -> Result<()> {
+        while start < end {
+            let mut numbers = set.seek(2 * start)?;
+            let Some(&number) = numbers.split_off_first() else { break };
+            let first = if number % 2 == 1 { start } else { number / 2 };
+            let last = numbers.first().filter(|next| *next % 2 == 1).unwrap_or(&number) / 2;
+            if first >= end {
+                break;
+            } else if last < first || first < start {
+                return Err(Error::corrupt("a run's postings do not ascend"));
+            }
+            start = end.min(last + 1);
+            self.push(
+                RowSpan { start: first.wrapping_add(shift), end: start.wrapping_add(shift) },
+                out,
+            );
+            // No later span touches the one before it, so their numbers need only be shifted.
+            let later = &numbers[usize::from(last != number / 2)..];
+            let later = &later[..later.partition_point(|number| number / 2 < end)];
+            self.numbers.extend(later, shift << 1, out);
+            start = later.last().map_or(start, |last| start.max(last / 2 + 1));
+        }
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.open.is_none() && self.numbers.is_empty()
+        self.numbers.is_empty()
     }
 
     /// See [`SequenceWriter::finish`].
     pub fn finish(&mut self, head: &mut Vec<u8>, out: &mut ObjectWriter) {
-        self.close(out);
         self.numbers.finish(head, out);
     }
 
-    #[inline]
-    fn close(&mut self, out: &mut ObjectWriter) {
-        let Some(RowSpan { start, end }) = self.open.take() else { return };
-        self.numbers.push(2 * start, out);
-        if end - start > 1 {
-            self.numbers.push(2 * end - 1, out);
+    /// Adds rows beyond all earlier ones.
+    fn push(&mut self, RowSpan { start, end }: RowSpan, out: &mut ObjectWriter) {
+        match self.numbers.last_mut().filter(|last| **last / 2 + 1 == start) {
+            Some(last) if *last % 2 == 1 => *last = 2 * end - 1,
+            Some(_) => self.numbers.push(2 * end - 1, out),
+            None if end - start == 1 => self.numbers.push(2 * start, out),
+            None => self.numbers.extend(&[2 * start, 2 * end - 1], 0, out),
         }
     }
 }
@@ -147,7 +184,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn sifting_equals_a_test_of_each_row() {
+    fn sifting_and_copying_equal_a_test_of_each_row() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..300 {
             let [set, rows] = [(); 2].map(|()| {
@@ -160,8 +197,7 @@ mod tests {
             });
             let (mut writer, mut out, mut head) =
                 (SetWriter::default(), ObjectWriter::default(), Vec::new());
-            set.iter().for_each(|row| writer.push(RowSpan::of(*row), &mut out));
-            writer.finish(&mut head, &mut out);
+            writer.write(&set, &mut head, &mut out);
             let (object, bytes) = out.finish(&());
             let reads = Reads::of_objects([(object.id, bytes)]);
             let (sequence, mut spans) = (Sequence::take(&mut &head[..], 2).unwrap(), Vec::new());
@@ -173,6 +209,24 @@ mod tests {
             sift::<false>(&mut cursor(), &spans, |span| outside.extend(span.rows())).unwrap();
             let expected = rows.iter().partition(|row| set.binary_search(row).is_ok());
             assert_eq!((inside, outside), expected);
+
+            // The spans' rows are numbered anew, so those of neighbouring spans meet.
+            let stored = |write: &mut dyn FnMut(&mut Vec<u8>, &mut ObjectWriter)| {
+                let (mut head, mut out) = (Vec::new(), ObjectWriter::named(object.id));
+                write(&mut head, &mut out);
+                (head, out.finish(&()))
+            };
+            let copied = stored(&mut |head, out| {
+                let (mut from, mut next) = (cursor(), 0u32);
+                for span in &spans {
+                    writer.copy(&mut from, *span, next.wrapping_sub(span.start), out).unwrap();
+                    next += span.end - span.start;
+                }
+                writer.finish(head, out);
+            });
+            let kept = rows.iter().positions(|row| set.binary_search(row).is_ok());
+            let kept = kept.map(|row| row as u32).collect_vec();
+            assert_eq!(copied, stored(&mut |head, out| writer.write(&kept, head, out)));
         }
     }
 }

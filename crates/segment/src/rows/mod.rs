@@ -149,6 +149,11 @@ impl RowSet {
         self.words().flat_map(rows_of_word)
     }
 
+    /// Puts the same into `rows`, in place of what that held.
+    pub fn list_into(&self, rows: &mut Vec<u32>) {
+        list_rows(self, rows);
+    }
+
     /// Its rows within `range`, ascending.
     pub fn iter_range(&self, range: Range<u32>) -> impl Iterator<Item = u32> + '_ {
         self.words_within(range).flat_map(rows_of_word)
@@ -240,6 +245,29 @@ fn rows_of_word((place, mut word): (u32, u64)) -> impl Iterator<Item = u32> {
         word &= word - 1;
         Some(place * WORD_ROWS + bit)
     })
+}
+
+/// A few rows of each word are written whether it has them or not, so most words need no branch.
+#[multiversion::multiversion(targets("x86_64+avx2+popcnt+bmi1+bmi2"))]
+fn list_rows(set: &RowSet, rows: &mut Vec<u32>) {
+    const AT_ONCE: usize = 4;
+    rows.resize(set.len() as usize + AT_ONCE, 0);
+    let (slots, mut count) = (&mut rows[..], 0);
+    for (place, mut word) in set.words() {
+        let end = count + word.count_ones() as usize;
+        loop {
+            for slot in &mut slots[count..][..AT_ONCE] {
+                *slot = place.wrapping_mul(WORD_ROWS).wrapping_add(word.trailing_zeros());
+                word &= word.wrapping_sub(1);
+            }
+            if word == 0 {
+                break;
+            }
+            count += AT_ONCE;
+        }
+        count = end;
+    }
+    rows.truncate(count);
 }
 
 impl PartialEq for RowSet {

@@ -40,6 +40,8 @@ pub struct TextOutline {
 pub struct ColumnWords {
     /// Its field id.
     pub field: i32,
+    /// How many of its rows are not null, and their tokens.
+    pub totals: [u64; 2],
     /// Each row's number of tokens, unless it is null.
     pub lengths: Vec<Option<u32>>,
     /// Each term in order, with its rows and its repeats.
@@ -56,7 +58,12 @@ impl Texts<'_> {
             let words = Prefix { reader, start: "", stem: None }.words();
             let lengths = reader.lengths()?;
             let lengths = (0..part.rows()).map(|row| lengths.of(row)).collect();
-            Ok(ColumnWords { field: *field, lengths, words: Box::new(words?) })
+            Ok(ColumnWords {
+                field: *field,
+                totals: part.totals(),
+                lengths,
+                words: Box::new(words?),
+            })
         }))
     }
 
@@ -75,31 +82,17 @@ impl Texts<'_> {
         }
         Ok(())
     }
-
-    /// The outline of each column. Takes one wave, which reads all postings but no positions.
-    pub fn outlines(self, reads: &Reads) -> Result<Vec<TextOutline>> {
-        let columns = self.words(reads)?.into_iter().zip(self.parts);
-        all(columns.map(|(ColumnWords { lengths, words, .. }, (field, part))| {
-            let mut terms = Vec::new();
-            for word in words {
-                let (term, rows, repeats) = word?;
-                let peak =
-                    |row: u32, count| Peak { length: lengths[row as usize].unwrap_or(0), count };
-                let shortest = rows.iter().map(|row| peak(row, 1)).min_by_key(|peak| peak.length);
-                let mut peaks = Vec::from_iter(shortest);
-                repeats.iter().for_each(|(row, count)| add_peak(&mut peaks, peak(row, count)));
-                terms.push((term, TermOutline { rows: rows.len(), peaks }));
-            }
-            Ok(TextOutline { field: *field, totals: part.totals(), terms })
-        }))
-    }
 }
 
-fn add_peak(peaks: &mut Vec<Peak>, new: Peak) {
-    let covers = |one: Peak, other: Peak| one.length <= other.length && one.count >= other.count;
-    if !peaks.iter().any(|peak| covers(*peak, new)) {
-        peaks.retain(|peak| !covers(new, *peak));
-        peaks.insert(peaks.partition_point(|peak| peak.length < new.length), new);
+impl TermOutline {
+    /// Takes in the `new` peak of some row.
+    pub fn add_peak(&mut self, new: Peak) {
+        let covers =
+            |one: Peak, other: Peak| one.length <= other.length && one.count >= other.count;
+        if !self.peaks.iter().any(|peak| covers(*peak, new)) {
+            self.peaks.retain(|peak| !covers(new, *peak));
+            self.peaks.insert(self.peaks.partition_point(|peak| peak.length < new.length), new);
+        }
     }
 }
 

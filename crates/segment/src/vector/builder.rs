@@ -30,7 +30,7 @@ impl VectorBuilder {
         let (lists, mut converted) = (NumberLists::of(array), Vec::new());
         let length = |row| {
             let vector = lists.as_ref()?.get(row, &mut converted)?;
-            metric.scale_of(vector).map(|_| vector.len())
+            metric.can_rank(vector).then_some(vector.len())
         };
         (0..array.len()).map(length).collect()
     }

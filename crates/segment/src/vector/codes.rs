@@ -7,8 +7,8 @@
 
 use itertools::izip;
 
-use super::floats::{ROUNDER, magnitude, sum_pairs};
-use super::simd::vectorised;
+use super::floats::{LANES, ROUNDER, add_lanes, magnitude, sum_pairs};
+use super::simd::{sign_bits, vectorised};
 
 /// The width of a level in standard deviations, which suits 32 even levels on a bell curve.
 const LEVEL_DEVIATIONS: f32 = 0.188;
@@ -56,31 +56,38 @@ fn put_factors(row: &mut [u8], factors: [f32; 2]) {
 vectorised! {
     /// Writes the first layer of `residual`, which is left divided by the number returned.
     pub(super) fn encode_coarse(residual: &mut [f32], coarse: &mut [u8]) -> f32 {
-        let unit = magnitude(residual);
-        let per_unit = 1.0 / unit;
-        residual.iter_mut().for_each(|value| *value *= per_unit);
-        for (bits, values) in coarse.as_chunks_mut().0.iter_mut().zip(residual.as_chunks::<32>().0) {
-            let mut word = 0u32;
-            for (bit, value) in values.iter().enumerate() {
-                word |= (!value.to_bits() >> 31) << bit;
-            }
-            *std::hint::black_box(bits) = word.to_le_bytes();
-        }
-        let squares = sum_pairs(residual, residual, |a, b| a * b);
-        let sizes = sum_pairs(residual, residual, |a, _| a.abs());
-        put_factors(coarse, [squares.sqrt() * unit, squares / sizes.max(1e-30) * unit]);
-        unit
+        put_coarse(residual, coarse).0
     }
+}
+
+/// The same, which also returns the sum of the squares that are left.
+#[inline(always)]
+fn put_coarse(residual: &mut [f32], coarse: &mut [u8]) -> (f32, f32) {
+    let unit = magnitude(residual);
+    let (per_unit, mut squares, mut sizes) = (1.0 / unit, [0.0; LANES], [0.0; LANES]);
+    for values in residual.as_chunks_mut::<LANES>().0 {
+        for lane in 0..LANES {
+            values[lane] *= per_unit;
+            squares[lane] += values[lane] * values[lane];
+            sizes[lane] += values[lane].abs();
+        }
+    }
+    for (bits, values) in coarse.as_chunks_mut().0.iter_mut().zip(residual.as_chunks().0) {
+        *bits = (!sign_bits(values)).to_le_bytes();
+    }
+    let (squares, sizes) = (add_lanes(squares), add_lanes(sizes));
+    put_factors(coarse, [squares.sqrt() * unit, squares / sizes.max(1e-30) * unit]);
+    (unit, squares)
 }
 
 vectorised! {
     /// Writes both layers of `residual`, which it spoils. `levels` is room for as many values.
     pub(super) fn encode(residual: &mut [f32], levels: &mut [f32], coarse: &mut [u8], fine: &mut [u8]) {
-        let unit = encode_coarse(residual, coarse);
-        let squares = sum_pairs(residual, residual, |a, b| a * b);
+        let (unit, squares) = put_coarse(residual, coarse);
         let per_level = (residual.len() as f32 / squares.max(1e-30)).sqrt() / LEVEL_DEVIATIONS;
         for (level, &value) in levels.iter_mut().zip(&*residual) {
-            *level = ((value.abs() * per_level).min(15.0).floor() + 0.5).copysign(value);
+            let size = value.abs() * per_level;
+            *level = (if size < 15.0 { size } else { 15.0 }.floor() + 0.5).copysign(value);
         }
         let scale = squares / sum_pairs(residual, levels, |a, b| a * b).max(1e-30);
         let error = sum_pairs(residual, levels, |a, b| (a - scale * b) * (a - scale * b)).sqrt();

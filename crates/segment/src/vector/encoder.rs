@@ -63,7 +63,7 @@ impl PointEncoder {
         Self {
             header: VectorHeader { dimensions, ..VectorHeader::default() },
             rotation: Rotation::new(dimensions),
-            waiting: WaitingRows::new(width_for(dimensions)),
+            waiting: WaitingRows::new(width_for(dimensions), ORDERED_BATCH_ROWS),
             batches: Vec::new(),
             offset: None,
             entries: EntriesBuilder::default(),
@@ -169,7 +169,8 @@ impl PointEncoder {
                     members.chunks(FINE_BLOCK_ROWS as usize).map(|rows| (rows, split..stride));
                 for (rows, layer) in [(&members[..], 0..split)].into_iter().chain(fine) {
                     block.clear();
-                    rows.iter().for_each(|&row| block.extend(&codes.get(row)[layer.clone()]));
+                    rows.iter()
+                        .for_each(|&row| block.extend_from_slice(&codes.get(row)[layer.clone()]));
                     out.block(&block);
                 }
             }

@@ -13,8 +13,19 @@ pub(super) const ROUNDER: f32 = 12_582_912.0;
 /// A number that `values` can be divided by to bring them between -1 and 1.
 #[inline(always)]
 pub(super) fn magnitude(values: &[f32]) -> f32 {
-    let largest = values.iter().map(|value| value.to_bits() & (u32::MAX >> 1)).fold(0, u32::max);
-    f32::from_bits(largest).max(1e-35)
+    size_by_bits(values).max(1e-35)
+}
+
+vectorised! {
+    /// The greatest absolute value. It is not finite if any value is not.
+    pub(super) fn largest_size(values: &[f32]) -> f32 {
+        size_by_bits(values)
+    }
+}
+
+#[inline(always)]
+fn size_by_bits(values: &[f32]) -> f32 {
+    f32::from_bits(values.iter().map(|value| value.to_bits() & (u32::MAX >> 1)).fold(0, u32::max))
 }
 
 #[inline(always)]
@@ -91,6 +102,14 @@ vectorised! {
     pub(super) fn subtract(values: &mut [f32], other: &[f32]) {
         for (value, other) in values.iter_mut().zip(other) {
             *value -= other;
+        }
+    }
+}
+
+vectorised! {
+    pub(super) fn write_difference(difference: &mut [f32], values: &[f32], other: &[f32]) {
+        for (difference, value, other) in itertools::izip!(difference, values, other) {
+            *difference = value - other;
         }
     }
 }

@@ -4,7 +4,7 @@ use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Int32Type, Int64Type};
 use serde::{Deserialize, Serialize};
 
-use super::floats::{LANES, add_lanes};
+use super::floats::{LANES, add_lanes, largest_size};
 use super::simd::vectorised;
 
 /// How two vectors are compared. Under each, a smaller score is better.
@@ -43,15 +43,17 @@ impl Metric {
 
     /// Whether `vector` has a score: it is not empty, it is finite, and under cosine it is not zero.
     pub fn can_rank(self, vector: &[f32]) -> bool {
-        self.scale_of(vector).is_some()
+        let largest = largest_size(vector);
+        !vector.is_empty() && largest.is_finite() && (largest > 0.0 || self != Self::Cosine)
     }
 
     /// What a rankable vector is multiplied by to be indexed. Under cosine it gets length 1, and
     /// then ranks as under L2.
     pub(super) fn scale_of(self, vector: &[f32]) -> Option<f64> {
-        let norm = norm(vector);
-        let scale = if self == Self::Cosine { 1.0 / norm } else { 1.0 };
-        (!vector.is_empty() && norm.is_finite() && scale.is_finite()).then_some(scale)
+        if self != Self::Cosine {
+            return self.can_rank(vector).then_some(1.0);
+        }
+        Some(norm(vector)).filter(|norm| norm.is_finite() && *norm > 0.0).map(f64::recip)
     }
 }
 
@@ -138,9 +140,11 @@ impl<'a> NumberLists<'a> {
     }
 }
 
-/// The length of `vector`. No finite vector overflows or underflows it.
-pub(super) fn norm(vector: &[f32]) -> f64 {
-    dot(vector, vector).sqrt()
+vectorised! {
+    /// The length of `vector`. No finite vector overflows or underflows it.
+    pub(super) fn norm(vector: &[f32]) -> f64 {
+        sum_of(vector, vector, |value, _| value * value).sqrt()
+    }
 }
 
 vectorised! {

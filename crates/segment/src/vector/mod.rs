@@ -50,10 +50,10 @@ mod within;
 /// The inner loops, which the directory of cells shares.
 pub mod kernels {
     pub use super::floats::{Quantised, add_bytes, quantise, quantise_to};
-    pub use super::hadamard::hadamard;
+    pub use super::hadamard::{hadamard, hadamard_of_products};
     pub use super::metric::dot;
     pub use super::ranking::indexes_between;
-    pub use super::simd::{FlatRows, byte_products, masked_sums};
+    pub use super::simd::{FlatRows, byte_products, masked_sums, sign_bits};
 }
 
 pub use builder::VectorBuilder;

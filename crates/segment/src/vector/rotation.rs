@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::hadamard::hadamard;
+use super::hadamard::{hadamard, hadamard_of_products, multiply};
 use super::simd::{WIDTH_STEP, vectorised};
 
 /// Rotated vectors are also multiplied by this, so that no sum or difference of them overflows.
@@ -52,9 +52,7 @@ impl Rotation {
         scale_into(vector, scale * SHRINK, rotated);
         rotated[vector.len()..].fill(0.0);
         for (round, factors) in self.factors.chunks(self.span).enumerate() {
-            let part = self.part_for(round, rotated);
-            multiply(part, factors);
-            hadamard(part);
+            hadamard_of_products(self.part_for(round, rotated), factors);
             self.mix_halves(rotated);
         }
     }
@@ -88,14 +86,6 @@ vectorised! {
     fn scale_into(values: &[f32], scale: f64, scaled: &mut [f32]) {
         for (scaled, &value) in scaled.iter_mut().zip(values) {
             *scaled = (f64::from(value) * scale) as f32;
-        }
-    }
-}
-
-vectorised! {
-    fn multiply(values: &mut [f32], factors: &[f32]) {
-        for (value, factor) in values.iter_mut().zip(factors) {
-            *value *= factor;
         }
     }
 }

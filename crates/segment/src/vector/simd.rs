@@ -10,8 +10,8 @@ pub(super) const WIDTH_STEP: usize = 64;
 macro_rules! vectorised {
     ($function:item) => {
         #[multiversion::multiversion(targets(
-            "x86_64+avx512f+avx512bw+avx512dq+avx512vl",
-            "x86_64+avx2+fma"
+            "x86_64+avx512f+avx512bw+avx512dq+avx512vl+popcnt+bmi1+bmi2",
+            "x86_64+avx2+fma+popcnt+bmi1+bmi2"
         ))]
         $function
     };
@@ -91,6 +91,37 @@ pub(super) fn byte_product(a: &[i8], b: &[i8]) -> i32 {
         return unsafe { x86::byte_product_avx2(a, b) };
     }
     a.iter().zip(b).map(|(&a, &b)| i32::from(a) * i32::from(b)).sum()
+}
+
+/// A bit for each of `values`, which is set if its sign is.
+#[inline(always)]
+pub fn sign_bits(values: &[f32; 32]) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE2.
+    return unsafe {
+        use std::arch::x86_64::*;
+        let sixteen = |[a, b, c, d]: [__m128i; 4]| {
+            _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(a, b), _mm_packs_epi32(c, d))) as u32
+        };
+        let [low, high] = bytemuck::cast(*values);
+        sixteen(low) | sixteen(high) << 16
+    };
+    #[cfg(not(target_arch = "x86_64"))]
+    (0..).zip(values).fold(0, |word, (bit, value)| word | (value.to_bits() >> 31) << bit)
+}
+
+/// A bit for each of `bytes`, which is set if it is negative.
+#[inline(always)]
+pub(super) fn negative_bits(bytes: &[i8; 64]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE2.
+    return unsafe {
+        use std::arch::x86_64::*;
+        let parts: [__m128i; 4] = bytemuck::cast(*bytes);
+        parts.into_iter().rev().fold(0, |word, part| word << 16 | _mm_movemask_epi8(part) as u64)
+    };
+    #[cfg(not(target_arch = "x86_64"))]
+    (0..).zip(bytes).fold(0, |word, (bit, byte)| word | u64::from(*byte < 0) << bit)
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -255,24 +286,22 @@ mod x86 {
     /// No value may be -128, whose negation wraps.
     #[target_feature(enable = "avx2")]
     pub fn byte_products_avx2(query: &[i8], rows: FlatRows, picks: &[u32], products: &mut [i32]) {
+        check(rows, picks, query.len());
         let query = query.as_chunks::<32>().0;
-        for (picks, products) in picks.chunks(4).zip(products.chunks_mut(4)) {
-            let pick = |index: usize| picks[index.min(picks.len() - 1)];
-            let row = |index| &rows.get(pick(index)).as_chunks::<32>().0[..query.len()];
-            let (rows, mut totals) =
-                ([row(0), row(1), row(2), row(3)], [_mm256_setzero_si256(); 4]);
+        for (picks, products) in picks.chunks(TOGETHER).zip(products.chunks_mut(TOGETHER)) {
+            let (starts, mut totals) = (group(rows, picks), [_mm256_setzero_si256(); TOGETHER]);
             for (step, &values) in query.iter().enumerate() {
                 let sizes = _mm256_abs_epi8(cast(values));
-                for (total, row) in totals.iter_mut().zip(rows) {
-                    let pairs = _mm256_maddubs_epi16(
-                        sizes,
-                        _mm256_sign_epi8(cast(row[step]), cast(values)),
-                    );
+                for (total, start) in totals.iter_mut().zip(starts) {
+                    // SAFETY: `check` showed that each picked row has a register for each step.
+                    let row = cast(unsafe { *start.cast::<[u8; 32]>().wrapping_add(step) });
+                    let pairs = _mm256_maddubs_epi16(sizes, _mm256_sign_epi8(row, cast(values)));
                     *total =
                         _mm256_add_epi32(*total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
                 }
             }
-            store(add_lanes_avx2(totals), products);
+            let [low, high] = cast(totals);
+            store::<TOGETHER>(cast([add_lanes_avx2(low), add_lanes_avx2(high)]), products);
         }
     }
 
@@ -340,6 +369,19 @@ mod tests {
             versions.push((bytes, byte_products_plain));
         }
         versions
+    }
+
+    #[test]
+    fn each_value_has_the_bit_of_its_sign() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            let values =
+                [(); _].map(|()| f32::from_bits(rng.u32(..) >> rng.u32(..32) << 31 | rng.u32(..9)));
+            let bytes = [(); _].map(|()| rng.i8(..));
+            let (of_values, of_bytes) = (sign_bits(&values), negative_bits(&bytes));
+            assert!((0..32).all(|at| (of_values >> at & 1 == 1) == values[at].is_sign_negative()));
+            assert!((0..64).all(|at| (of_bytes >> at & 1 == 1) == (bytes[at] < 0)));
+        }
     }
 
     #[test]

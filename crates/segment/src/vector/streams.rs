@@ -7,8 +7,9 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::points::{POINTS_A_TASK, Points};
-use super::simd::vectorised;
+use super::simd::{negative_bits, vectorised};
 use crate::prefetch;
+use crate::radix::sort_by_word;
 
 /// Longer links are left unused, so that a crowd of like streams does not become one.
 const MAX_STREAM_ROWS: u32 = 1024;
@@ -51,13 +52,13 @@ impl Likest {
 /// Each stream's points, ascending, by its first point. A point like no other is a stream of one.
 pub(super) fn find(points: &Points) -> Vec<Vec<u32>> {
     let mut links = links(points);
-    links.par_sort_unstable_by_key(|&(length, from, to)| (length.to_bits(), from, to));
+    sort_by_word(&mut links, |link| link.0.to_bits());
     let mut forest = Forest::new(points.len());
     links.into_iter().for_each(|(_, from, to)| forest.join(from, to));
     forest.into_trees()
 }
 
-/// Pairs of near-duplicates, each after its squared distance.
+/// Pairs of near-duplicates in ascending order, each after its squared distance.
 fn links(points: &Points) -> Vec<(f32, u32, u32)> {
     let (all, (earlier, later)) = (0..points.len() as u32, meetings(points));
     let longest = |point: u32| {
@@ -68,18 +69,25 @@ fn links(points: &Points) -> Vec<(f32, u32, u32)> {
         one.max(other) / 4.0
     };
     let (longest, earlier) = (&all.clone().map(longest).collect_vec(), &earlier);
-    let links_from = |from: u32| {
-        let own = earlier[from as usize];
-        let before = from.checked_sub(1).filter(|&before| !own.holds(before));
-        let unknown =
-            later[from as usize].points().filter(move |&to| !earlier[to as usize].holds(from));
-        own.points().chain(before).chain(unknown).filter_map(move |to| {
-            let length = points.distance(from, points, to);
-            (length < longest[from as usize].min(longest[to as usize]))
-                .then_some((length, from, to))
-        })
+    let links_from = |some: &[u32]| {
+        let mut links = Vec::with_capacity(4 * some.len());
+        for &from in some {
+            let (own, first) = (earlier[from as usize], links.len());
+            let mut offer = |to: u32| {
+                let length = points.distance(from, points, to);
+                if length < longest[from as usize].min(longest[to as usize]) {
+                    links.push((length, from, to));
+                }
+            };
+            own.points().for_each(&mut offer);
+            from.checked_sub(1).filter(|&before| !own.holds(before)).map(&mut offer);
+            let later = later[from as usize].points();
+            later.filter(|&to| !earlier[to as usize].holds(from)).for_each(offer);
+            links[first..].sort_unstable_by_key(|link| link.2);
+        }
+        links
     };
-    all.clone().into_par_iter().with_min_len(POINTS_A_TASK).flat_map_iter(links_from).collect()
+    all.collect_vec().par_chunks(POINTS_A_TASK).map(links_from).collect::<Vec<_>>().concat()
 }
 
 /// For each point the likest earlier ones, and the likest later ones. In each table, a point meets
@@ -89,34 +97,29 @@ fn meetings(points: &Points) -> (Vec<Likest>, Vec<Likest>) {
     let words = SIGN_WORDS.min(points.get(0).0.len() / 64);
     let (mut earlier, mut later) =
         (vec![Likest::NONE; signs.len()], vec![Likest::NONE; signs.len()]);
-    let (mut rng, mut table, mut pairs) = (fastrand::Rng::with_seed(0), Vec::new(), Vec::new());
+    let (mut rng, mut table) = (fastrand::Rng::with_seed(0), Vec::new());
+    let mut pairs = vec![(0, 0); signs.len()];
     for (word, bits) in (0..words).cycle().zip(KEY_BITS) {
         let mask: u64 =
             rng.choose_multiple(0..64, bits as usize).into_iter().map(|bit| 1 << bit).sum();
         table.clear();
         table.resize(signs.len().next_power_of_two().min(2 << bits).max(2), u32::MAX);
         let shift = u64::BITS - table.len().ilog2();
-        let last_alike = |(point, own): (u32, &FirstSigns)| {
+        // Every pair is written, and stepped past only if it is one, which needs no branch.
+        let mut count = 0;
+        for (point, own) in signs.iter().enumerate() {
             let slot = (own[word] & mask).wrapping_mul(SCRAMBLE) >> shift;
-            (point, std::mem::replace(&mut table[slot as usize], point))
-        };
-        pairs.clear();
-        pairs.extend((0..).zip(&signs).map(last_alike).filter(|(_, other)| *other != u32::MAX));
-        meet(&signs, &pairs, &mut earlier, &mut later);
+            let other = std::mem::replace(&mut table[slot as usize], point as u32);
+            pairs[count] = (point as u32, other);
+            count += usize::from(other != u32::MAX);
+        }
+        meet(&signs, &pairs[..count], &mut earlier, &mut later);
     }
     (earlier, later)
 }
 
-vectorised! {
-    fn signs_of(bytes: &[i8]) -> FirstSigns {
-        let mut signs = FirstSigns::default();
-        for (word, bytes) in signs.iter_mut().zip(bytes.as_chunks::<64>().0) {
-            for (bit, byte) in bytes.iter().enumerate() {
-                *word |= u64::from(*byte < 0) << bit;
-            }
-        }
-        signs
-    }
+fn signs_of(bytes: &[i8]) -> FirstSigns {
+    std::array::from_fn(|word| bytes.as_chunks().0.get(word).map_or(0, negative_bits))
 }
 
 vectorised! {
@@ -128,7 +131,7 @@ vectorised! {
                 prefetch(&later[coming as usize].0);
             }
             let words = signs[point as usize].iter().zip(&signs[other as usize]);
-            let unlike_signs = words.map(|(a, b)| (a ^ b).count_ones()).sum();
+            let unlike_signs = words.map(|(a, b)| (a ^ b).count_ones()).fold(0, u32::wrapping_add);
             earlier[point as usize].offer(unlike_signs, other);
             later[other as usize].offer(unlike_signs, point);
         }

@@ -1,24 +1,26 @@
 //! The rotated rows of a batch that is not full yet. Large batches wait in a temporary file.
 
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 
 use itertools::Itertools;
-use tempfile::SpooledTempFile;
 
-use super::floats::{median, subtract};
+use super::floats::{median, write_difference};
 use super::metric::{Metric, norm};
 
 /// A batch of fewer bytes than this never reaches the disk.
 const SPILL_FROM_BYTES: usize = 100 << 20;
 /// Rows go to and from the file in pieces that stay in the processor's cache.
 const PIECE_VALUES: usize = 64 << 10;
+const SMALL_BATCH_VALUES: usize = 8 * PIECE_VALUES;
 const SAMPLE_ROWS: usize = 256;
 
 pub(super) struct WaitingRows {
     pub width: usize,
     pub arrivals: Vec<u32>,
-    file: SpooledTempFile,
-    /// The last rows, which are not in the file.
+    stored: StoredValues,
+    /// The last rows, which are not stored yet.
     piece: Vec<f32>,
     /// Rows drawn evenly from all so far, each with its distance from the row before it.
     sample: Vec<(Vec<f32>, f32)>,
@@ -26,11 +28,12 @@ pub(super) struct WaitingRows {
 }
 
 impl WaitingRows {
-    pub fn new(width: usize) -> Self {
+    /// A batch that is not small will probably have so many `rows`.
+    pub fn new(width: usize, rows: usize) -> Self {
         Self {
             width,
             arrivals: Vec::new(),
-            file: SpooledTempFile::new(SPILL_FROM_BYTES),
+            stored: StoredValues { memory: Vec::new(), file: None, usual_len: rows * width },
             piece: Vec::new(),
             sample: Vec::new(),
             rng: fastrand::Rng::with_seed(0),
@@ -59,27 +62,22 @@ impl WaitingRows {
     /// stands for all of them, until new rows take its places.
     pub fn retain(&mut self, wanted: impl Fn(usize) -> bool) -> io::Result<()> {
         self.flush()?;
-        let row_bytes = self.width * size_of::<f32>();
-        let start_of = |row: usize| SeekFrom::Start((row * row_bytes) as u64);
-        let (rows, rows_a_piece) = (self.arrivals.len(), PIECE_VALUES.div_ceil(self.width));
-        let (mut kept, mut piece) = (0, Vec::new());
+        let (rows, width) = (self.arrivals.len(), self.width);
+        let (mut kept, mut room, mut piece) = (0, Vec::new(), Vec::new());
         let first_wanted = (0..rows).find(|&row| wanted(row)).unwrap_or(rows);
-        for first in (first_wanted..rows).step_by(rows_a_piece) {
-            let (some, before) = (first..rows.min(first + rows_a_piece), kept);
-            piece.resize(some.len() * row_bytes, 0);
-            self.file.seek(start_of(first))?;
-            self.file.read_exact(&mut piece)?;
-            for row in some.filter(|&row| wanted(row)) {
-                let from = (row - first) * row_bytes;
-                piece.copy_within(from..from + row_bytes, (kept - before) * row_bytes);
+        for some in pieces(first_wanted..rows, width) {
+            let values = self.stored.get(some.start * width..some.end * width, &mut room)?;
+            let start = kept * width;
+            piece.clear();
+            for (row, values) in some.zip(values.chunks(width)).filter(|(row, _)| wanted(*row)) {
+                piece.extend_from_slice(values);
                 self.arrivals[kept] = self.arrivals[row];
                 kept += 1;
             }
-            self.file.seek(start_of(before))?;
-            self.file.write_all(&piece[..(kept - before) * row_bytes])?;
+            self.stored.put(start, &piece)?;
         }
         self.arrivals.truncate(kept);
-        self.file.seek(start_of(kept)).map(drop)
+        Ok(())
     }
 
     /// Whether most rows are much nearer to the one before than to another at random.
@@ -90,7 +88,7 @@ impl WaitingRows {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.write_all(bytemuck::cast_slice(&self.piece))?;
+        self.stored.put(self.arrivals.len() * self.width - self.piece.len(), &self.piece)?;
         self.piece.clear();
         Ok(())
     }
@@ -102,15 +100,12 @@ impl WaitingRows {
         mut visit: impl FnMut(usize, &mut [f32]),
     ) -> io::Result<()> {
         self.flush()?;
-        self.file.rewind()?;
-        let (rows, mut piece) = (self.arrivals.len(), Vec::new());
-        let rows_a_piece = PIECE_VALUES.div_ceil(self.width);
-        for first in (0..rows).step_by(rows_a_piece) {
-            piece.resize(rows_a_piece.min(rows - first) * self.width, 0.0);
-            self.file.read_exact(bytemuck::cast_slice_mut(&mut piece))?;
-            for (index, row) in (first..).zip(piece.chunks_exact_mut(self.width)) {
-                subtract(row, centre);
-                visit(index, row);
+        let (width, mut room, mut row) = (self.width, Vec::new(), vec![0.0; self.width]);
+        for some in pieces(0..self.arrivals.len(), width) {
+            let values = self.stored.get(some.start * width..some.end * width, &mut room)?;
+            for (index, values) in some.zip(values.chunks_exact(width)) {
+                write_difference(&mut row, values, centre);
+                visit(index, &mut row);
             }
         }
         Ok(())
@@ -132,6 +127,56 @@ impl WaitingRows {
     }
 }
 
+/// Values in memory, or in a temporary file once they are many.
+struct StoredValues {
+    memory: Vec<f32>,
+    file: Option<File>,
+    usual_len: usize,
+}
+
+impl StoredValues {
+    /// Those of a file are read into `room`.
+    fn get<'a>(
+        &'a mut self,
+        places: Range<usize>,
+        room: &'a mut Vec<f32>,
+    ) -> io::Result<&'a [f32]> {
+        let Some(file) = &mut self.file else { return Ok(&self.memory[places]) };
+        room.resize(places.len(), 0.0);
+        file.seek(SeekFrom::Start((places.start * size_of::<f32>()) as u64))?;
+        file.read_exact(bytemuck::cast_slice_mut(room))?;
+        Ok(room)
+    }
+
+    /// Writes `values` from `start` on, which leaves no gap.
+    fn put(&mut self, start: usize, values: &[f32]) -> io::Result<()> {
+        let (end, most) = (start + values.len(), SPILL_FROM_BYTES / size_of::<f32>());
+        if self.file.is_none() && end > most {
+            let memory = std::mem::take(&mut self.memory);
+            self.file.insert(tempfile::tempfile()?).write_all(bytemuck::cast_slice(&memory))?;
+        }
+        if let Some(file) = &mut self.file {
+            file.seek(SeekFrom::Start((start * size_of::<f32>()) as u64))?;
+            return file.write_all(bytemuck::cast_slice(values));
+        }
+        if end > self.memory.capacity() && end > SMALL_BATCH_VALUES {
+            // Doubling would copy them again and again.
+            let room = if end <= self.usual_len { self.usual_len.min(most) } else { most };
+            self.memory.reserve_exact(room - self.memory.len());
+        }
+        let (old, new) = values.split_at(values.len().min(self.memory.len() - start));
+        self.memory[start..][..old.len()].copy_from_slice(old);
+        self.memory.extend_from_slice(new);
+        Ok(())
+    }
+}
+
+/// Cuts `rows` of this `width` into pieces.
+fn pieces(rows: Range<usize>, width: usize) -> impl Iterator<Item = Range<usize>> {
+    let (each, end) = (PIECE_VALUES.div_ceil(width), rows.end);
+    rows.step_by(each).map(move |first| first..end.min(first + each))
+}
+
 fn distance(a: &[f32], b: &[f32]) -> f32 {
     Metric::L2.distance(a, b).sqrt() as f32
 }
@@ -142,12 +187,12 @@ mod tests {
 
     #[test]
     fn rows_come_back_from_the_disk_also_after_a_longer_batch() {
-        let (mut waiting, width) = (WaitingRows::new(1024), 1024);
+        let (mut waiting, width) = (WaitingRows::new(1024, 1000), 1024);
         for (rows, centre) in [(SPILL_FROM_BYTES / 4 / width + 100, 1.0), (77, 2.0)] {
             for row in 0..rows as u32 {
                 waiting.push(row, |values| values.fill(row as f32 + centre)).unwrap();
             }
-            assert!(waiting.file.is_rolled() && waiting.is_ordered());
+            assert!(waiting.stored.file.is_some() && waiting.is_ordered());
             let mut seen = Vec::new();
             waiting.replay(&vec![centre; width], |_, row| seen.push(row[width - 1])).unwrap();
             assert_eq!(seen, (0..rows).map(|row| row as f32).collect_vec());
@@ -158,7 +203,7 @@ mod tests {
     #[test]
     fn rows_that_are_kept_come_back_before_the_new_ones() {
         let (mut waiting, is_kept) =
-            (WaitingRows::new(1024), |row: usize| row > 70 && !row.is_multiple_of(3));
+            (WaitingRows::new(1024, 1000), |row: usize| row > 70 && !row.is_multiple_of(3));
         for row in 0..500 {
             if row == 400 {
                 waiting.retain(is_kept).unwrap();

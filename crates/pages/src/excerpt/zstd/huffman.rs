@@ -52,6 +52,9 @@ impl Huffman {
         if is_x86_feature_detected!("avx512vbmi") {
             // SAFETY: the processor has the feature that the function is compiled for.
             return unsafe { sum_of_lookups_avx512(&self.lengths, literals) };
+        } else if is_x86_feature_detected!("avx2") {
+            // SAFETY: as above.
+            return unsafe { sum_of_lookups_avx2(&self.lengths, literals) };
         }
         sum_of_lookups(&self.lengths, literals)
     }
@@ -121,6 +124,43 @@ fn sum_of_lookups_avx512(table: &[u8; 256], bytes: &[u8]) -> u32 {
     _mm512_reduce_add_epi64(sums) as u32 + sum_of_lookups(table, rest)
 }
 
+/// No entry of `table` is above 15, so those of two bytes that differ in their top bit share one.
+///
+/// A shuffle looks up 16 entries, and gives zero for a negative index. So each of eight shuffles
+/// takes the index less another 16, and holds what its entries change from those of the one before.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn sum_of_lookups_avx2(table: &[u8; 256], bytes: &[u8]) -> u32 {
+    use std::arch::x86_64::*;
+    // SAFETY: each reads the bytes of its array, and needs no alignment.
+    let load = |chunk: &[u8; 32]| unsafe { _mm256_loadu_si256(chunk.as_ptr().cast()) };
+    let twice = |part: usize| {
+        let sixteen: &[u8; 16] = &table.as_chunks().0[part];
+        // SAFETY: as above.
+        _mm256_broadcastsi128_si256(unsafe { _mm_loadu_si128(sixteen.as_ptr().cast()) })
+    };
+    let zero = _mm256_setzero_si256();
+    let (mut changes, mut before) = ([zero; 8], zero);
+    for (part, change) in changes.iter_mut().enumerate() {
+        let entries = _mm256_or_si256(twice(part), _mm256_slli_epi16::<4>(twice(part + 8)));
+        (*change, before) = (_mm256_xor_si256(entries, before), entries);
+    }
+    let ((chunks, rest), mut sums) = (bytes.as_chunks(), zero);
+    for chunk in chunks {
+        let (mut index, mut both) = (_mm256_and_si256(load(chunk), _mm256_set1_epi8(127)), zero);
+        for change in changes {
+            both = _mm256_xor_si256(both, _mm256_shuffle_epi8(change, index));
+            index = _mm256_sub_epi8(index, _mm256_set1_epi8(16));
+        }
+        let found = _mm256_blendv_epi8(both, _mm256_srli_epi16::<4>(both), load(chunk));
+        let found = _mm256_and_si256(found, _mm256_set1_epi8(15));
+        sums = _mm256_add_epi64(sums, _mm256_sad_epu8(found, zero));
+    }
+    let halves = _mm_add_epi64(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+    (_mm_cvtsi128_si64(halves) + _mm_extract_epi64::<1>(halves)) as u32
+        + sum_of_lookups(table, rest)
+}
+
 fn weights(input: &mut &[u8]) -> Option<Vec<u8>> {
     let header = usize::from(*input.split_off_first()?);
     if header >= 128 {
@@ -152,7 +192,13 @@ mod tests {
         let code = Huffman { lengths: [0; _].map(|_| random.u8(..12)), lookup: [0; _] };
         for len in (0..300).chain([8192]) {
             let literals: Vec<u8> = (0..len).map(|_| random.u8(..)).collect();
-            assert_eq!(code.coded_bits(&literals), sum_of_lookups(&code.lengths, &literals));
+            let expected = sum_of_lookups(&code.lengths, &literals);
+            assert_eq!(code.coded_bits(&literals), expected);
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the processor has AVX2.
+                assert_eq!(unsafe { sum_of_lookups_avx2(&code.lengths, &literals) }, expected);
+            }
         }
     }
 }
