@@ -51,6 +51,7 @@ def fields_for(first, first_label):
         "text.columns": (["notes", "task"], WORDS),
         "text.mode": ("any", WORDS),
         "filter": ("id % 5 = 4", {}),
+        "since": ({"snapshot": {"exact": first}, "key": ["id"]}, {}),
         "select": (["id"], {}),
         "limit": (300, {}),
         "distinct_by": ("model", {}),

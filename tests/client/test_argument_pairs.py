@@ -45,6 +45,9 @@ def samples(lake, service):
     """By the name of Python's argument."""
     table = lake.create_table(TABLE, frames(0, 120))
     service.index(table, *FRAME_INDEX)
+    earlier = table.current_snapshot().snapshot_id
+    table.append(frames(120, 120))
+    service.catch_up(table)
     lake.lakepin("keep", TABLE, "v1")
     first = service.search(table)
     head, cursor, then = first["snapshot"]["id"], first["next_cursor"], first["snapshot"]
@@ -63,6 +66,8 @@ def samples(lake, service):
         "text_column": Sample("notes", '"notes"', ["text"]),
         "text_columns": Sample(["notes"], '"columns":["notes"]', ["text"]),
         "filter": Sample("force < 9", "force < 9"),
+        "since": Sample(earlier, f'"snapshot":{{"exact":"{earlier}"}}', ["since_key"]),
+        "since_key": Sample(["frame_id"], '"key":["frame_id"]', ["since"]),
         "now": Sample("2031-01-01T00:00:00Z", '"now":"2031-'),
         "reading": Sample({"schema_id": 0}, '"reading":{"schema_id":0'),
         "select": Sample(["video_uri"], '"select":["video_uri"]', shown=hits),
@@ -159,7 +164,7 @@ def flags_of(samples, folder):
     (folder / "batch.csv").write_text("frame_id,other\n3,x\n")
     values = {name: str(sample.value) for name, sample in samples.items()}
     values |= {"image": f"{folder}/pixel.gif", "select": "video_uri", "facets": "reviewed"}
-    values |= {"aggregates": "total=sum(force)", "window": "1s"}
+    values |= {"aggregates": "total=sum(force)", "window": "1s", "since_key": "frame_id"}
     values |= {"side_snapshots": f"{TABLE}={samples['snapshot'].value}"}
     renamed = {"aggregates": "aggregate", "side_snapshots": "side_snapshot"}
     flags = {
@@ -186,6 +191,8 @@ def test_the_command_ignores_no_flag(lake, service, samples, tmp_path, command):
     listed = {it.replace("-", "_") for it in re.findall(r"^ +(?:-\w, )?--([\w-]+)", usage, re.M)}
     # `mine` takes the flags of `search` that it does not list only to say why they cannot work.
     listed |= {"cursor", "count", "facets", "group_by", "aggregate", "allow_partial"}
+    # `--follow` never ends, so `test_since.py` tries it.
+    listed -= {"follow"}
     flags, names = flags_of(samples, tmp_path), listed - {"url", "retries", "output", "help"}
     start = [command, TABLE]
     earlier = ["--filter=frame_id >= 0", "-o", tmp_path / "earlier.parquet"]

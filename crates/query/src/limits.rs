@@ -42,6 +42,8 @@ pub const SIDE_TABLES: usize = 16;
 pub const SUBQUERY_KEYS: usize = 10_000_000;
 /// Their memory, which lets each be a UUID as text.
 pub const SUBQUERY_BYTES: usize = 384 << 20;
+/// Columns in the key of `since`.
+pub const KEY_COLUMNS: usize = 4;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;
 

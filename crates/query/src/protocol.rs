@@ -240,7 +240,17 @@ pub enum SegmentTask {
     /// A [`Tally`] of the matching rows.
     Tally(Counting),
     /// The [`SelectedKeys`] of the matching rows.
-    Select(Selected),
+    Select(Selecting),
+    /// For each segment that has a matching row, the `Extent` of all its rows in each of these columns.
+    Extents(Arc<[i32]>),
+}
+
+/// What each row gives as its key.
+#[derive(Debug, Clone, Hash, Serialize, Deserialize)]
+pub enum Selecting {
+    Values(Selected),
+    /// Its values in these columns together, nulls included.
+    Tuples(Arc<[i32]>),
 }
 
 impl SegmentTask {
@@ -253,7 +263,7 @@ impl SegmentTask {
                 filters.len() <= LIGHT_EXAMPLES
                     && !filters.iter().filter_map(Pick::filter).any(Predicate::scans_keys)
             }
-            Self::Prefetch { .. } | Self::Statistics { .. } => true,
+            Self::Prefetch { .. } | Self::Statistics { .. } | Self::Extents(_) => true,
             Self::Nearest { request, round, distinct_by, .. } => {
                 request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
             }
@@ -304,6 +314,7 @@ impl SegmentTask {
             Self::Test { .. } => "test",
             Self::Tally(_) => "tally",
             Self::Select(_) => "subquery",
+            Self::Extents(_) => "since",
         }
     }
 }

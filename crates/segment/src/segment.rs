@@ -75,7 +75,7 @@ impl Segment {
             return Err(Error::Corrupt(format!("{} does not fit its segment", supplement.id)));
         }
         Ok(Self {
-            parts_id: ObjectId::derived((self.parts_id, supplement.id)),
+            parts_id: Self::id_of_parts([self.parts_id, supplement.id]),
             vectors: self.vectors.clone(),
             texts: overridden(&self.texts, &supplement.texts),
             filters: overridden(&self.filters, &supplement.filters),
@@ -91,6 +91,12 @@ impl Segment {
     /// Names it together with its supplements, for what is kept of several parts at once.
     pub fn parts_id(&self) -> ObjectId {
         self.parts_id
+    }
+
+    /// The [`Self::parts_id`] of the segment and the supplements that are these `objects`.
+    pub fn id_of_parts(objects: impl IntoIterator<Item = ObjectId>) -> ObjectId {
+        let joined = objects.into_iter().reduce(|parts, more| ObjectId::derived((parts, more)));
+        joined.expect("a segment is an object")
     }
 
     /// How many rows it numbers, dead ones included.

@@ -3,6 +3,7 @@
 import itertools
 import math
 import os
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, Self, Unpack, cast
@@ -119,6 +120,32 @@ class Table:
         Only the first page has `count`, `facets` and `aggregates`.
         """
         return self._pages(fixed(query), None)
+
+    def follow(self, *, every_s: float = 1, **query: Unpack[Query]) -> Iterator[Result]:
+        """Pages of the matches that are new `since` a snapshot, and then of each later commit's.
+
+        It never ends, and asks again `every_s`. A page without a `next_cursor` is the last of its
+        snapshot, so a later call can go on from that `snapshot`.
+        """
+        if query.get("since") is None:
+            raise BadRequest("give `since` and `since_key`")
+        refuse(query, ["snapshot", "ref", "as_of", "cursor"], "cannot hold: the newest one answers")
+        refuse(query, ["allow_partial"], "cannot hold, since skipped rows would never come")
+        if query.get("limit") == 0:
+            raise BadRequest("`limit` is the size of a page, and must be above 0")
+        return self._follow(fixed(query), every_s)
+
+    def _follow(self, query: Query, every_s: float) -> Iterator[Result]:
+        page_rows = query.get("limit")
+        query = query | {"limit": None}
+        while True:
+            for page in self._export_pages(query, page_rows or MAX_PAGE_ROWS, not page_rows):
+                if len(page):
+                    yield page
+                if page.truncated:
+                    raise Truncated(export.CUT_OFF)
+            query = query | {"since": page.snapshot}
+            time.sleep(every_s)
 
     def export(
         self, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS, **query: Unpack[Query]

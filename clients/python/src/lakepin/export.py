@@ -300,6 +300,8 @@ def repeatable(table: str, query: Query, first: Result) -> dict[str, Any]:
         request.pop("snapshot", None)
     elif first.snapshot and "ref" not in request.get("snapshot", {}):
         request["snapshot"] = {"exact": str(first.snapshot.snapshot_id)}
+    if first.since and "cursor" not in request:
+        request["since"] |= {"snapshot": snapshots.earlier_choice(first.since)}
     # A subquery of the searched table follows by itself, also if the request gets another snapshot.
     request.pop("side_snapshots", None)
     sides = request_for({"side_snapshots": first._other_sides(table)})

@@ -10,7 +10,7 @@ from typing import Any, Literal, Protocol, TypedDict, cast
 from .errors import BadRequest
 from .keys import Frame, examples_in, is_frame, plain
 from .pictures import Picture, in_base64
-from .snapshots import SnapshotLike, as_text, id_of, side_choice
+from .snapshots import SnapshotLike, as_text, earlier_choice, id_of, side_choice
 
 
 class Array(Protocol):
@@ -47,6 +47,11 @@ class Query(TypedDict, total=False):
     """Several text columns. A word may stand in any of them."""
     filter: str | None
     """A SQL `WHERE` expression."""
+    since: SnapshotLike | datetime | Mapping[str, Any] | None
+    """Only rows whose key matched no row in this earlier snapshot. It may also be a time, or a
+    choice such as `{"ref": "monday"}`."""
+    since_key: str | Sequence[str] | None
+    """The filter columns that tell which rows are the same."""
     now: datetime | str | None
     """What `now()` stands for in filters. A time without a zone is in UTC."""
     reading: dict[str, Any] | None
@@ -104,6 +109,8 @@ _PARTS = {
     "text_weight": ("weights", "text"),
     "text_column": ("text", "column"),
     "text_columns": ("text", "columns"),
+    "since": ("since", "snapshot"),
+    "since_key": ("since", "key"),
     "at_least": ("snapshot", "at_least"),
     "snapshot": ("snapshot", "exact"),
     "ref": ("snapshot", "ref"),
@@ -161,6 +168,8 @@ def all_fixed(queries: list[Query]) -> list[Query]:
     def read(name: str, value: Any) -> Any:
         if name == "side_snapshots" and value is not None:
             return {table: side_choice(it) for table, it in value.items()}
+        if name == "since" and value is not None:
+            return earlier_choice(value)
         if name not in ("like", "unlike") or not is_frame(value):
             return value
         if id(value) not in examples:

@@ -28,6 +28,8 @@ class Result:
             for table, named in about.get("side_snapshots", {}).items()
         }
         """The same for each table that a subquery read."""
+        self.since: Snapshot | None = snapshots.parse(about.get("since"))
+        """With `since`, the snapshot that the hits are new to."""
         self.staleness_ms: int | None = about.get("staleness_ms")
         """How long ago the snapshot was last known to be the head, if that may be over 60 s."""
         self._head_age_ms: int | None = about.get("head_age_ms", self.staleness_ms)

@@ -66,6 +66,13 @@ def side_choice(snapshot: Any) -> Any:
     return id_of(snapshot)
 
 
+def earlier_choice(snapshot: Any) -> Any:
+    """What a request's `since` holds as its snapshot."""
+    if isinstance(snapshot, Mapping | datetime):
+        return side_choice(snapshot)
+    return {"exact": id_of(snapshot)}
+
+
 def as_text(value: Any) -> Any:
     """A time as a request holds it, in UTC if it has no zone. Other values stay as they are."""
     if isinstance(value, datetime):

@@ -48,6 +48,7 @@ impl Lanes {
         let is_large = has_outgrown
             || request.exact
             || request.facets.is_some()
+            || request.since.is_some()
             || request.has_aggregates()
             || request.limit > Some(MOST_LIGHT_HITS)
             || request.vector.as_ref().is_some_and(is_many_searches)

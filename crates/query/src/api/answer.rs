@@ -22,6 +22,9 @@ pub struct AnswerBody {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, super::sides::SideAnswer>)]
     pub side_snapshots: SideNames,
+    /// With `since`, the snapshot that the rows are new to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since: Option<SnapshotName>,
     /// The snapshot was the head at most this long ago. Present if that may be over 60 s, which only
     /// `max_staleness_ms` allows.
     #[serde(skip_serializing_if = "Option::is_none")]

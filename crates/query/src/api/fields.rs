@@ -12,9 +12,9 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::{
-    ClipWindow, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time,
+    ClipWindow, Since, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time,
 };
-use crate::limits::{AGGREGATES, BATCH_QUERIES, EXAMPLES, FACETS, GROUP_BY, SELECTED};
+use crate::limits::{AGGREGATES, BATCH_QUERIES, EXAMPLES, FACETS, GROUP_BY, KEY_COLUMNS, SELECTED};
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
     Ok(Option::deserialize(field)?.unwrap_or_default())
@@ -83,6 +83,18 @@ pub(super) fn group_by<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String
     let list =
         BoundedList { expecting, most: GROUP_BY, items: "columns", of_text: Some(String::from) };
     Ok(field.deserialize_any(list)?.unwrap_or_default())
+}
+
+pub(super) fn key<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
+    let expecting = "a list of columns";
+    let list =
+        BoundedList { expecting, most: KEY_COLUMNS, items: "columns", of_text: Some(String::from) };
+    let columns = field.deserialize_any(list)?.filter(|columns| !columns.is_empty());
+    columns.ok_or_else(|| Error::custom("name at least one column"))
+}
+
+pub(super) fn since<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Since>, D::Error> {
+    object(field, r#"{"snapshot": {"exact": "ID"}, "key": ["frame_id"]}"#)
 }
 
 pub(super) fn aggregates<'de, D: Deserializer<'de>>(

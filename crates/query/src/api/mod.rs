@@ -14,6 +14,7 @@ mod query_request;
 mod reading;
 mod request;
 mod sides;
+mod since;
 mod status;
 mod time;
 
@@ -36,6 +37,7 @@ pub use request::{
     VectorSearch, Weights,
 };
 pub use sides::{SideNames, SideSnapshot, SideSnapshots, sides_to_repeat};
+pub use since::Since;
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,
 };

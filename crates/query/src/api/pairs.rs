@@ -49,6 +49,12 @@ impl SearchRequest {
                 "fusion needs both `vector` and `text`",
             ),
             (
+                rank.is_some() && self.since.is_some(),
+                "since",
+                "under fusion a row need not hold the words, so they cannot tell what is new: leave \
+                 out `rank`",
+            ),
+            (
                 distinct_by.is_some() && self.has_aggregates(),
                 "distinct_by",
                 "it chooses among hits, while `group_by` and `aggregates` cover every matching \

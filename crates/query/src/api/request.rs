@@ -8,7 +8,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
-use super::{Encoded, Reading, SideSnapshots, fields, sides};
+use super::{Encoded, Reading, SideSnapshots, Since, fields, sides};
 
 /// One query. Any of `vector`, `text` and `filter` may be absent.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +24,9 @@ pub struct SearchRequest {
     /// as in `episode_id IN (SELECT episode_id FROM robots.labels WHERE grasp = 'slip')`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
+    /// Only rows that are new since an earlier snapshot match.
+    #[serde(default, deserialize_with = "fields::since", skip_serializing_if = "Option::is_none")]
+    pub since: Option<Since>,
     /// What `now()` stands for in filters, as an ISO 8601 time with an offset. Default: the time at
     /// which the first page is asked for.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -142,7 +142,7 @@ impl Node {
         first.view.check_confines(deadline).await.map_err(|failure| first.refusal(failure))?;
         first.keep(deadline).await?;
         first.is_bound = true;
-        let mut sides = Sides::new(rights, wanted.clone());
+        let mut sides = Sides::new(rights, &table, wanted.clone());
         let [earlier, own] = resume.as_ref().map_or(Ok([&[][..]; 2]), |it| it.sides(self))?;
         let begun = sides.begin(self, earlier, &side_snapshots, deadline).await;
         begun.map_err(|error| doubt.cast_on(error))?;
@@ -389,12 +389,17 @@ impl QueryBatch {
             let mut all = self.sides.lock().clone();
             let mut sides = all.of_query(node, request, deadline).await?;
             let (searched, time) = (latest.read_as(request.reading.as_ref())?, start..deadline);
-            let mut query =
-                subqueries::planned(node, &searched, request, &progress, time, &mut sides).await?;
-            query.subqueried.sides.iter().for_each(|side| self.sides.lock().replace(side));
-            let is_alike = searched.view == self.first.view;
-            (query.shared, query.dispatch.rules.has_origin) = (shared.filter(|_| is_alike), true);
-            match query.answer().await {
+            let answer = async {
+                let planned =
+                    subqueries::planned(node, &searched, request, &progress, time, &mut sides);
+                let mut query = planned.await?;
+                query.subqueried.read().for_each(|side| self.sides.lock().replace(side));
+                let is_alike = searched.view == self.first.view;
+                (query.shared, query.dispatch.rules.has_origin) =
+                    (shared.filter(|_| is_alike), true);
+                query.answer().await
+            };
+            match answer.await {
                 Ok(answer) => break answer,
                 Err(failure) => latest.recover(node, failure, deadline).await?,
             }
@@ -474,11 +479,11 @@ fn longest_wait(queries: &[Box<RawValue>]) -> Duration {
 }
 
 fn repeated_by(table: &str, queries: &[Box<RawValue>]) -> RepeatedTables {
-    let may_repeat = |json: &&str| json.contains("schema_id") || json.contains("\\u");
+    let may_repeat = |json: &&str| ["schema_id", "since", "\\u"].iter().any(|it| json.contains(it));
     let mut tables = RepeatedTables::default();
     for json in queries.iter().map(|it| it.get()).filter(may_repeat) {
         if let Ok(query) = parse_body::<SearchRequest>(json.as_bytes()) {
-            tables.add(table, query.reading.as_ref(), &query.side_snapshots);
+            tables.add_query(table, &query);
         }
     }
     tables
@@ -496,7 +501,11 @@ fn rows_of((_, request): &Member) -> usize {
         return GROUP_ROWS;
     }
     let for_facets =
-        if request.facets.is_some() || request.has_aggregates() { GROUP_ROWS / 16 } else { 0 };
+        if request.facets.is_some() || request.since.is_some() || request.has_aggregates() {
+            GROUP_ROWS / 16
+        } else {
+            0
+        };
     request.limit.map_or(DEFAULT_HITS, |limit| limits::HITS.min(limit as usize))
         + SPARE_ROWS
         + for_facets

@@ -149,7 +149,9 @@ pub fn is_same_now(now: Option<DateTime<Utc>>, earlier: Option<DateTime<Utc>>) -
 /// The parts of the request that decide the ranking.
 fn ranking(table: &str, request: &SearchRequest) -> Vec<u8> {
     let SearchRequest { vector, text, filter, distinct_by, order_by, rank, weights, .. } = request;
-    to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank, weights))
+    let mut bytes = to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank, weights));
+    bytes.extend(request.since.iter().flat_map(to_bytes));
+    bytes
 }
 
 /// Ascending numbers as the gaps between them, which take fewer bytes.

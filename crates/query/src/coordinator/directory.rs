@@ -8,9 +8,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Block, Error, Patience, Reads};
 use lakepin_directory::Effort;
-use lakepin_segment::RowSet;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
+use lakepin_segment::{RowSet, Segment};
 
 use super::dispatch::Dispatch;
 use crate::admission::meter;
@@ -56,6 +56,23 @@ impl DirectoryLookup<'_> {
         filter: Option<&Predicate>,
         text: Option<&TextQuery>,
     ) -> RowSet {
+        match self.named_by(filter) {
+            Some(named) if named.len() <= FEW_SEGMENTS => named,
+            Some(named) => self.listed_with(filter, text).await.and(&named),
+            None => self.listed_with(filter, text).await,
+        }
+    }
+
+    /// The segments to which `filter` is confined, if it is.
+    fn named_by(self, filter: Option<&Predicate>) -> Option<RowSet> {
+        let (ids, entries) = (filter?.segments()?, (0..).zip(&self.dispatch.version.root.segments));
+        let is_named = |(_, entry): &(u32, &lakepin_version::SegmentEntry)| {
+            ids.binary_search(&Segment::id_of_parts(entry.column_objects().map(|it| it.id))).is_ok()
+        };
+        Some(RowSet::from_sorted(entries.filter(is_named).map(|(index, _)| index)))
+    }
+
+    async fn listed_with(self, filter: Option<&Predicate>, text: Option<&TextQuery>) -> RowSet {
         let directory = &self.dispatch.version.directory;
         // Few segments are asked sooner than the store is.
         let search = |effort| {
@@ -81,6 +98,9 @@ impl DirectoryLookup<'_> {
     ) -> Result<RowSet> {
         if filter.is_none() && text.is_none() {
             return Ok(self.all_segments());
+        }
+        if let Some(named) = self.named_by(filter) {
+            return Ok(named);
         }
         let Dispatch { version, rules, .. } = self.dispatch;
         let found = async {

@@ -43,8 +43,8 @@ impl HeldVersion {
     ) -> Result<Answer, QueryError> {
         request.check_pairs()?;
         let deadline = deadline_of(&request, arrival.at)?;
-        let mut sides = Sides::new(arrival.rights, Wanted::default());
-        sides.begin(&self.node, &[], &request.side_snapshots, deadline).await?;
+        let mut sides = Sides::new(arrival.rights, &self.source.table, Wanted::default());
+        sides.begin_query(&self.node, &[], &request, deadline).await?;
         let attempt = Attempt {
             node: self.node.clone(),
             source: self.source.clone(),

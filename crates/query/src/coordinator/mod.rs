@@ -17,6 +17,7 @@ mod facets;
 mod fetched;
 mod fusion;
 mod held;
+mod keys;
 mod lateness;
 mod left_out;
 mod listing;
@@ -41,6 +42,7 @@ mod runs;
 mod scatter;
 mod shared;
 mod sides;
+mod since;
 mod source;
 mod statistics;
 mod stripe_routes;
@@ -154,10 +156,10 @@ impl Node {
         let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let wanted = Wanted { choice: request.snapshot.clone(), freshness, kept };
-        let mut sides = Sides::new(rights.clone(), wanted.clone());
+        let mut sides = Sides::new(rights.clone(), &table, wanted.clone());
         sides.repeat(request.reading.as_ref());
         let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
-        sides.begin(self, earlier, &request.side_snapshots, deadline).await?;
+        sides.begin_query(self, earlier, request, deadline).await?;
         let mut source = match &cursor {
             Some(cursor) => Box::pin(cursor.origin.resume(self, &table, false, deadline)).await?,
             None => wanted.open(self, &table, deadline).await?,

@@ -104,7 +104,8 @@ fn prolonged(deadline: Instant) -> Instant {
 /// Those of a batch's `queries` that may name another table. The others are not parsed twice.
 fn among(queries: &[Box<RawValue>]) -> impl Iterator<Item = SearchRequest> + Send {
     let may_name_one = |json: &&str| {
-        may_read_a_table(json) || json.contains("side_snapshots") || json.contains("\\u")
+        may_read_a_table(json)
+            || ["side_snapshots", "since", "\\u"].iter().any(|it| json.contains(it))
     };
     let found =
         block_in_place(|| queries.iter().map(|it| it.get()).filter(may_name_one).collect_vec());

@@ -60,6 +60,8 @@ pub struct Query<'a> {
 pub struct Subqueried {
     /// One for each table.
     pub sides: Vec<Side>,
+    /// The earlier snapshot, if the query asks what is new.
+    pub since: Option<Side>,
     /// Those that a request has chosen, or an earlier page has read. A later page may read them.
     pub held: Vec<Side>,
     /// Peers fetch them from here while the query runs.
@@ -67,9 +69,14 @@ pub struct Subqueried {
 }
 
 impl Subqueried {
+    /// The sides that the query has read.
+    pub fn read(&self) -> impl Iterator<Item = &Side> {
+        self.sides.iter().chain(&self.since)
+    }
+
     /// The sides that the next page must have.
     pub fn for_next_page(&self) -> impl Iterator<Item = &Side> {
-        self.sides.iter().chain(&self.held).unique_by(|side| side.table())
+        self.read().chain(&self.held).unique_by(|side| side.identity())
     }
 }
 
@@ -207,6 +214,7 @@ impl<'a> Query<'a> {
             .with_note(Note::Side, sides.iter().map(Side::note));
         AnswerBody {
             side_snapshots: names_of(sides),
+            since: self.subqueried.since.as_ref().and_then(Side::name),
             staleness_ms: sides.iter().filter_map(|side| side.source.staleness.ms()).max(),
             snapshot: view.snapshot_name(),
             index_id: view.index_id(),
@@ -309,7 +317,7 @@ impl Query<'_> {
         MatchCounter { tallies, admission: &dispatch.node.admission, request, plan }
     }
 
-    fn within_distance(&self) -> WithinDistance<'_> {
+    pub fn within_distance(&self) -> WithinDistance<'_> {
         WithinDistance {
             dispatch: &self.dispatch,
             directory: self.directory(),

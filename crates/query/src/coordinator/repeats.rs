@@ -25,8 +25,14 @@ impl RepeatedTables {
     /// For a `request` on `table`.
     pub fn of(table: &str, request: &SearchRequest) -> Self {
         let mut tables = Self::default();
-        tables.add(table, request.reading.as_ref(), &request.side_snapshots);
+        tables.add_query(table, request);
         tables
+    }
+
+    /// The snapshot of `since` is an earlier answer's too, and may be newer than the one that a node serves.
+    pub fn add_query(&mut self, table: &str, request: &SearchRequest) {
+        self.0.extend(request.since.as_ref().map(|_| table.to_owned()));
+        self.add(table, request.reading.as_ref(), &request.side_snapshots);
     }
 
     /// Adds those of a request on `table` that sends back this `reading`, and has `chosen` these snapshots.
@@ -68,7 +74,7 @@ impl Doubt {
     pub fn cast_on(&self, error: QueryError) -> QueryError {
         match &self.0 {
             Some(doubt) if error.code == ErrorCode::BadRequest => doubt.code.because(format!(
-                "this node may be behind the answer that is repeated ({}), and would refuse it: {}",
+                "this node may be behind an earlier answer ({}), and would refuse it: {}",
                 doubt.message, error.message
             )),
             _ => error,

@@ -1,5 +1,5 @@
 //! The other tables that subqueries read. Each is pinned to one version for all of a query's pages, or
-//! for all of a batch, as the searched table is.
+//! for all of a batch, as the searched table is. So is the earlier snapshot that `since` names.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use super::pin::late;
 use super::plan::bad;
 use super::source::{Origin, Source, Wanted, kept_names};
 use crate::api::{
-    Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots,
+    Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots, Since,
     SnapshotChoice, SnapshotName,
 };
 use crate::failure::Result;
@@ -71,7 +71,8 @@ pub struct SideOrigin {
 #[derive(Clone)]
 pub struct Sides {
     rights: Rights,
-    /// How the request chooses the snapshot of the table that it searches.
+    /// The table that the request searches, and how it chooses its snapshot.
+    table: Arc<str>,
     searched: Wanted,
     /// By each name under which a table was asked for.
     pinned: Vec<PinnedSide>,
@@ -82,16 +83,16 @@ pub struct Sides {
 #[derive(Clone)]
 struct PinnedSide {
     name: String,
-    /// In a batch, the digest of the choice that some of its queries make for themselves. No other
-    /// query reads it.
+    /// The digest of a choice of `since`, or of one that some queries of a batch make for themselves.
+    /// Nothing else reads it.
     only_for: Option<u64>,
     side: SideOutcome<Side>,
 }
 
 impl Sides {
-    /// For a request that wants this of the `searched` table.
-    pub fn new(rights: Rights, searched: Wanted) -> Self {
-        Self { rights, searched, pinned: Vec::new(), room: SIDE_TABLES }
+    /// For a request that wants the `searched` snapshot of `table`.
+    pub fn new(rights: Rights, table: &FollowedTable, searched: Wanted) -> Self {
+        Self { rights, table: table.name.clone(), searched, pinned: Vec::new(), room: SIDE_TABLES }
     }
 
     /// Goes on for a query that sends this `reading` back.
@@ -116,6 +117,38 @@ impl Sides {
             side.check(choice)?;
         }
         Ok(())
+    }
+
+    /// The same for one `query`, which may also have a `since`.
+    pub async fn begin_query(
+        &mut self,
+        node: &Node,
+        earlier: &[SideOrigin],
+        query: &SearchRequest,
+        deadline: Instant,
+    ) -> SideOutcome<()> {
+        let Some(since) = &query.since else {
+            return self.begin(node, earlier, &query.side_snapshots, deadline).await;
+        };
+        let is_of_since = |it: &SideOrigin| it.chosen == WantedSide::Since(since).only_for();
+        let (own, others): (Vec<_>, Vec<_>) = earlier.iter().cloned().partition(is_of_since);
+        self.resume_own(node, &own, deadline).await;
+        Box::pin(self.since(node, since, deadline)).await?;
+        self.begin(node, &others, &query.side_snapshots, deadline).await
+    }
+
+    /// The version of the snapshot that `since` names.
+    pub async fn since(
+        &mut self,
+        node: &Node,
+        since: &Since,
+        deadline: Instant,
+    ) -> SideOutcome<Side> {
+        let table = self.table.clone();
+        self.pin(node, &table, WantedSide::Since(since), deadline).await.map_err(|error| {
+            let cause = error.message.strip_prefix(&start_of_refusal(&table));
+            of_since(error.code.because(cause.unwrap_or(&error.message)))
+        })
     }
 
     /// Pins what queries of a batch chose for themselves in its `earlier` requests. A failure is only theirs.
@@ -176,6 +209,11 @@ impl Sides {
             .collect();
         let shared = self.pinned.iter().filter(|it| it.only_for.is_none());
         pinned.extend(shared.filter(|it| !it.side.as_ref().is_ok_and(is_chosen)).cloned());
+        if let Some(since) = &query.since {
+            let side = Box::pin(self.since(node, since, deadline)).await?;
+            let (name, only_for) = (self.table.to_string(), side.chosen);
+            pinned.push(PinnedSide { name, only_for, side: Ok(side) });
+        }
         Ok(Self { pinned, ..self.clone() })
     }
 
@@ -268,6 +306,11 @@ impl Sides {
                 return Ok(Side::searched(searched));
             }
             WantedSide::Usual(_) => None,
+            WantedSide::Since(since) => {
+                let earlier = Wanted { choice: Some(since.snapshot.clone()), ..Wanted::default() };
+                let source = earlier.open(node, &table, deadline).await?;
+                return Ok(Side { source, chosen: wanted.only_for(), is_searched: false });
+            }
             WantedSide::Chosen(chosen) | WantedSide::Own(chosen) => Some(chosen),
         };
         let failed = |error| of_side(&table.name, error);
@@ -313,11 +356,16 @@ enum WantedSide<'a> {
     Chosen(&'a Option<SideSnapshot>),
     /// Chosen by one query of a batch.
     Own(&'a Option<SideSnapshot>),
+    Since(&'a Since),
 }
 
 impl WantedSide<'_> {
     fn only_for(self) -> Option<u64> {
-        if let Self::Own(choice) = self { Some(digest(choice)) } else { None }
+        match self {
+            Self::Usual(_) | Self::Chosen(_) => None,
+            Self::Own(choice) => Some(digest(choice)),
+            Self::Since(since) => Some(xxh3_64(&to_bytes(&("since", &since.snapshot)))),
+        }
     }
 }
 
@@ -338,11 +386,11 @@ impl Side {
     }
 
     /// What it shares with any version that takes its place.
-    fn identity(&self) -> impl PartialEq {
-        (self.table().clone(), self.chosen, self.name().map(|it| it.id))
+    pub fn identity(&self) -> (Arc<str>, Option<u64>, Option<i64>) {
+        (self.table().clone(), self.chosen, self.name().map(|it| it.id.0))
     }
 
-    fn name(&self) -> Option<SnapshotName> {
+    pub fn name(&self) -> Option<SnapshotName> {
         self.source.view.snapshot_name().filter(|_| !self.source.is_empty)
     }
 
@@ -403,5 +451,13 @@ pub fn names_of(sides: &[Side]) -> SideNames {
 
 /// The client must not take it for a failure of the searched table.
 pub fn of_side(table: &str, QueryError { code, message }: QueryError) -> QueryError {
-    code.because(format!("subquery of {table}: {message}"))
+    code.because(start_of_refusal(table) + &message)
+}
+
+pub fn of_since(QueryError { code, message }: QueryError) -> QueryError {
+    code.because(format!("since.snapshot: {message}"))
+}
+
+fn start_of_refusal(table: &str) -> String {
+    format!("subquery of {table}: ")
 }

@@ -24,7 +24,7 @@ use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::failure::Result;
 use crate::limits::{HITS, ROWS_WITHIN};
 use crate::mount::PartKind;
-use crate::protocol::{Matching, Nearby, Place, SegmentTask, SortKey};
+use crate::protocol::{Matching, Nearby, Place, RowId, SegmentTask, SortKey};
 
 /// A listing is held once more in the replies that it is made of, or in the lists that a page makes.
 const BYTES_A_ROW: usize = 2 * RowsByAddress::BYTES_A_ROW;
@@ -92,6 +92,15 @@ impl WithinDistance<'_> {
             self.dispatch.node.parking.keep(key, held);
         }
         Ok((page, counted))
+    }
+
+    /// The `matching` rows within the ceiling of `aim`, ascending.
+    pub async fn all_rows(self, aim: &Aim, matching: Matching) -> Result<Vec<RowId>> {
+        let (field, sweep) = (aim.column.field, aim.sweep());
+        let mut held = self.list(&Question { matching, field, sweep, distinct_by: None }).await?;
+        let listing = &mut held.listing;
+        self.score(aim, listing, &listing.open_at(aim.ceiling)).await?;
+        Ok(listing.within())
     }
 
     async fn best_within(self, aim: &Aim) -> Result<HitPage> {

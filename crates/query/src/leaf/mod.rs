@@ -141,7 +141,10 @@ impl Searcher {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
             SegmentTask::Tally(counting) => leaf.tally(counting).await,
-            SegmentTask::Select(selected) => Box::pin(leaf.select(selected)).await,
+            SegmentTask::Select(selecting) => Box::pin(leaf.select(selecting)).await,
+            SegmentTask::Extents(fields) => {
+                leaf.conclude(|_, scopes| Ok(select::extents(scopes, fields))).await
+            }
         }
     }
 }

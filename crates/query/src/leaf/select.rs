@@ -2,24 +2,24 @@
 
 use bytes::Bytes;
 use lakepin_blocks::{Reads, all};
-use lakepin_segment::filter::{KeyUnion, Selected};
+use lakepin_segment::filter::{Extent, FilterColumns, FilterPart, KeyUnion};
 use parking_lot::Mutex;
 
 use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply_of_size;
 use crate::failure::{Result, check_subquery_keys};
-use crate::protocol::{Reply, SelectedKeys};
+use crate::protocol::{Reply, SelectedKeys, Selecting};
 
 /// The keys are in memory once more as the reply.
 const COPIES: usize = 2;
 
 impl Leaf<'_> {
-    pub(super) async fn select(&self, selected: &Selected) -> Result<Bytes> {
+    pub(super) async fn select(&self, selecting: &Selecting) -> Result<Bytes> {
         let (session, memory) =
             (self.resume(), Mutex::new(self.searcher.admission.allowance(Use::Subquery)));
         let find = |reads: &Reads, scopes: &[SegmentMatches]| {
-            select(reads, scopes, selected, &mut memory.lock())
+            select(reads, scopes, selecting, &mut memory.lock())
         };
         let value = self.on_matches(&session, find).await?;
         check_subquery_keys(&value.keys)?;
@@ -33,18 +33,41 @@ impl Leaf<'_> {
 fn select(
     reads: &Reads,
     scopes: &[SegmentMatches],
-    selected: &Selected,
+    selecting: &Selecting,
     memory: &mut Allowance,
 ) -> lakepin_blocks::Result<SelectedKeys> {
     let mut keys = KeyUnion::default();
-    let mut may_grow = |keys: &KeyUnion| {
-        keys.known_parts().all(|part| check_subquery_keys(part).is_ok())
-            && memory.covers_growing(COPIES * keys.bytes())
-    };
     let nulls = all(scopes.iter().map(|SegmentMatches { mounted, rows, .. }| {
-        let Some(part) = mounted.segment.filter(selected.field()) else { return Ok(true) };
-        part.select(reads, mounted.id(), (selected, rows), &mut keys, &mut may_grow)
+        let segment = &mounted.segment;
+        let (part_of, object) = (&|field| segment.filter(field), segment.parts_id());
+        let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
+        let working_bytes = match selecting {
+            Selecting::Values(_) => 0,
+            Selecting::Tuples(fields) => columns.bytes_for_tuples(fields),
+        };
+        let mut may_grow = |keys: &KeyUnion| {
+            keys.known_parts().all(|part| check_subquery_keys(part).is_ok())
+                && memory.covers_growing(working_bytes + COPIES * keys.bytes())
+        };
+        match selecting {
+            Selecting::Values(selected) => {
+                let Some(part) = segment.filter(selected.field()) else { return Ok(true) };
+                part.select(reads, mounted.id(), (selected, rows), &mut keys, &mut may_grow)
+            }
+            Selecting::Tuples(_) if !may_grow(&keys) => Ok(false),
+            Selecting::Tuples(fields) => {
+                columns.select_tuples((fields, rows), &mut keys, &mut may_grow).map(|()| false)
+            }
+        }
     }))?;
     let (has_rows, has_null) = (!scopes.is_empty(), nulls.contains(&true));
     Ok(SelectedKeys { has_rows, has_null, keys: keys.finish()? })
+}
+
+pub(super) fn extents(scopes: &[SegmentMatches], fields: &[i32]) -> Vec<Vec<Extent>> {
+    let of_segment = |scope: &SegmentMatches| {
+        let parts = fields.iter().map(|field| scope.mounted.segment.filter(*field));
+        parts.map(|part| part.map_or(Extent::NULL, FilterPart::extent)).collect()
+    };
+    scopes.iter().map(of_segment).collect()
 }

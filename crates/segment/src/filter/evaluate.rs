@@ -6,6 +6,7 @@ use lakepin_blocks::{ITEM_STEPS, ObjectId, Reads, Result, StoredInput, all, go_o
 
 use super::elements::{LAYERS, Multiplicities};
 use super::expression::KeyTest;
+use super::grouping::FilterColumns;
 use super::key::Key;
 use super::key_list::NamedList;
 use super::part::{BinRange, FilterPart};
@@ -83,6 +84,9 @@ enum Undecided<'c, 'p> {
     Listed(&'p FilterPart, &'c NamedList),
     /// With the parts that it reads.
     Elements(Vec<(i32, &'p FilterPart)>, &'c ElementTest),
+    /// With the part of each field.
+    Tuples(Vec<Option<&'p FilterPart>>, &'c [i32], &'c NamedList),
+    InSegments(&'c [ObjectId]),
     Not(Box<Self>),
     Joined(Join, Vec<Self>),
 }
@@ -112,6 +116,10 @@ impl<'c, 'p> Undecided<'c, 'p> {
                 let ids = [&test.list.shape].into_iter().chain(test.list.columns.keys());
                 Self::Elements(ids.filter_map(|&id| Some((id, part_of(id)?))).collect(), test)
             }
+            Condition::Tuples(fields, list) => {
+                Self::Tuples(fields.iter().map(|field| part_of(*field)).collect(), fields, list)
+            }
+            Condition::InSegments(segments) => Self::InSegments(segments),
             Condition::Not(condition) => Self::new(condition, part_of).negated(),
             Condition::Joined(join, operands) => {
                 let mut open = Vec::new();
@@ -148,7 +156,7 @@ impl<'c, 'p> Undecided<'c, 'p> {
             // A subquery's result is a label that is kept in another table.
             Self::Constant(_) | Self::Null(_) | Self::Listed(..) => true,
             Self::Within(part, ..) | Self::Scanned(part, ..) => part.has_few_keys(),
-            Self::Elements(..) => false,
+            Self::Elements(..) | Self::Tuples(..) | Self::InSegments(_) => false,
             Self::Not(plan) => plan.tests_only_labels(),
             Self::Joined(_, operands) => operands.iter().all(Self::tests_only_labels),
         }
@@ -169,6 +177,25 @@ impl<'c, 'p> Undecided<'c, 'p> {
                 Arc::unwrap_or_clone(reads.memo(inputs, |reads, (object, parts, test)| {
                     ElementSearch { reads, object, parts: parts.1, test }.rows()
                 })?)
+            }
+            Self::InSegments(segments) => {
+                return Self::Constant(segments.binary_search(&object).is_ok())
+                    .run(reads, object, among);
+            }
+            Self::Tuples(parts, fields, list) => {
+                // Without any part, all rows have the tuple of the first.
+                let rows = parts.iter().flatten().next().map(|part| part.rows);
+                let inputs =
+                    (object, StoredInput((), &parts[..]), rows.unwrap_or(1), *fields, *list);
+                let listed = reads.memo(inputs, |reads, (object, parts, rows, fields, list)| {
+                    let part_of = &|field| parts.1[fields.iter().position(|it| *it == field)?];
+                    FilterColumns { reads, object, rows, part_of }
+                        .rows_with_tuples(fields, list.keys()?)
+                })?;
+                match rows {
+                    Some(_) => Arc::unwrap_or_clone(listed),
+                    None => return Self::Constant(!listed.is_empty()).run(reads, object, among),
+                }
             }
             Self::Not(plan) => return Ok(among.rows().and_not(&plan.run(reads, object, among)?)),
             Self::Joined(join, operands) => {

@@ -41,6 +41,7 @@ mod slices;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod tuples;
 mod values;
 mod write;
 

@@ -97,6 +97,7 @@ impl Condition {
                 })
             }
             Self::Scanned(..) | Self::Listed(..) | Self::Elements(_) => Ok(groups.clone()),
+            Self::Tuples(..) | Self::InSegments(_) => Ok(groups.clone()),
             Self::Not(condition) => condition.may_be(!wanted, groups, may_pass),
             Self::Joined(join, operands) => {
                 let sets = all(operands.iter().map(|it| it.may_be(wanted, groups, may_pass)))?;

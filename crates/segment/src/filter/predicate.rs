@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,24 @@ impl Predicate {
         Ok(predicate)
     }
 
+    /// The rows that pass a `filter`, if there is one, and meet a `further` condition.
+    pub fn both(filter: Option<Self>, further: Condition) -> Self {
+        Self(Condition::joined(Join::All, filter.map(|it| it.0).into_iter().chain([further])))
+    }
+
+    /// The only segments in which a row may pass, if it names some.
+    pub fn segments(&self) -> Option<&[ObjectId]> {
+        let operands = match &self.0 {
+            Condition::Constant(false) => return Some(&[]),
+            Condition::Joined(Join::All, operands) => operands,
+            condition => std::slice::from_ref(condition),
+        };
+        operands.iter().find_map(|it| match it {
+            Condition::InSegments(segments) => Some(&segments[..]),
+            _ => None,
+        })
+    }
+
     /// The results of its subqueries, each of which needs its keys before it can be evaluated.
     pub fn lists(&self) -> Vec<&NamedList> {
         let mut lists = Vec::new();
@@ -64,6 +83,10 @@ pub enum Condition {
     Joined(Join, #[serde(deserialize_with = "nested")] Vec<Condition>),
     /// A key is within the ranges, and passes the test too.
     Scanned(Within, KeyTest),
+    /// The row's [tuple](super::FilterColumns::select_tuples) of these fields is in the list.
+    Tuples(Arc<[i32]>, NamedList),
+    /// The row lies in a segment that has one of these ascending [ids](crate::Segment::parts_id).
+    InSegments(Arc<[ObjectId]>),
     /// The field's value is in the list.
     Listed(i32, NamedList),
     /// Some elements of a list meet a condition.
@@ -193,7 +216,7 @@ impl Condition {
     pub(super) fn holds_for(&self, key: KeyRef<'_>) -> lakepin_blocks::Result<bool> {
         Ok(match self {
             Self::Constant(value) => *value,
-            Self::Null(_) | Self::Elements(_) => false,
+            Self::Null(_) | Self::Elements(_) | Self::Tuples(..) | Self::InSegments(_) => false,
             Self::Within(within) => within.keys.at(key).0,
             Self::Scanned(within, test) => within.keys.at(key).0 && test.passes(key)?,
             Self::Listed(_, list) => list.keys()?.seeker().first_from(key) == Some(key),
@@ -210,7 +233,9 @@ impl Condition {
         let late = |of: &Expression| list.columns[&of.field].at_late(position, of);
         let column = |field| late(&Expression::column(field));
         match self {
-            Self::Constant(_) | Self::Elements(_) => self.clone(),
+            Self::Constant(_) | Self::Elements(_) | Self::Tuples(..) | Self::InSegments(_) => {
+                self.clone()
+            }
             Self::Null(field) => column(*field).is_null(),
             Self::Within(within) => column(within.field).within(within.keys.clone()),
             Self::Scanned(within, KeyTest { expression, test }) => {
@@ -227,10 +252,10 @@ impl Condition {
 
     fn add_lists<'a>(&'a self, lists: &mut Vec<&'a NamedList>) {
         match self {
-            Self::Constant(_) | Self::Null(_) | Self::Within(_) => {}
+            Self::Constant(_) | Self::Null(_) | Self::Within(_) | Self::InSegments(_) => {}
             Self::Scanned(_, test) => lists.extend(test.list()),
-            Self::Listed(_, list) => lists.push(list),
             Self::Elements(test) => test.conditions().for_each(|it| it.add_lists(lists)),
+            Self::Listed(_, list) | Self::Tuples(_, list) => lists.push(list),
             Self::Not(condition) => condition.add_lists(lists),
             Self::Joined(_, operands) => operands.iter().for_each(|it| it.add_lists(lists)),
         }
@@ -238,12 +263,12 @@ impl Condition {
 
     fn scans_keys(&self) -> bool {
         match self {
-            Self::Constant(_) | Self::Null(_) | Self::Within(_) => false,
-            Self::Scanned(..) | Self::Listed(..) => true,
             Self::Elements(test) => match test.quantifier {
                 Quantifier::At(index @ 1..) => index > LAYERS.into() || test.condition.scans_keys(),
                 _ => true,
             },
+            Self::Constant(_) | Self::Null(_) | Self::Within(_) | Self::InSegments(_) => false,
+            Self::Scanned(..) | Self::Listed(..) | Self::Tuples(..) => true,
             Self::Not(condition) => condition.scans_keys(),
             Self::Joined(_, operands) => operands.iter().any(Self::scans_keys),
         }
@@ -251,7 +276,8 @@ impl Condition {
 
     fn tests(&self) -> usize {
         match self {
-            Self::Constant(_) => 0,
+            Self::Constant(_) | Self::InSegments(_) => 0,
+            Self::Tuples(fields, _) => fields.len(),
             Self::Null(_) | Self::Within(_) | Self::Scanned(..) | Self::Listed(..) => 1,
             Self::Elements(test) => test.conditions().map(Self::tests).sum::<usize>().max(1),
             Self::Not(condition) => condition.tests(),

@@ -42,6 +42,11 @@ pub enum Conversion {
 }
 
 impl Selected {
+    /// The values of a column as they are.
+    pub fn column(field: i32) -> Self {
+        Self { expression: Expression::column(field), conversion: Conversion::None }
+    }
+
     /// The field id of its column.
     pub fn field(&self) -> i32 {
         self.expression.field

@@ -35,6 +35,13 @@ pub async fn keep(
         queries.iter().all(|query| query.cursor.is_none()),
         exit::usage("--keep cannot go with a cursor")
     );
+    ensure!(
+        queries.iter().all(|query| query.since.is_none()),
+        exit::usage(
+            "--keep cannot keep the snapshot of --since: keep both with `lakepin keep`, and name \
+             them by --since and --ref"
+        )
+    );
     for _ in 0..TRIES {
         let read = Read::by(&queries, &snapshot, &sides, table, client).await?;
         let tags = read.tags(table, name, catalog).await?;

@@ -6,6 +6,7 @@ mod client;
 mod csv;
 mod csv_rows;
 mod draft;
+mod follow;
 mod groups;
 mod keeping;
 pub mod mine;
@@ -80,12 +81,20 @@ pub struct Args {
     /// Keep the snapshot that answers, and those that its subqueries read, under this name, for --ref. It needs --catalog
     #[arg(long, value_name = "NAME", conflicts_with = "cursor")]
     keep: Option<String>,
+    /// Print all matches that are new --since a snapshot, and go on with each later commit until stopped.
+    /// --limit is then the size of a page
+    #[arg(long, conflicts_with_all = ["batch", "repeat", "output", "keep"])]
+    follow: bool,
     #[command(flatten)]
     query: query::QueryArgs,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
+    if args.follow {
+        let output = Output::create(args.format, None, args.retries, settings)?;
+        return follow::run(args.query.request(&args.table)?, client, output).await;
+    }
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query, &args.table)?;
         let output = Output::create(args.format, args.output, args.retries, settings)?;

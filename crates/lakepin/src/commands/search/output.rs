@@ -233,6 +233,19 @@ impl Output {
         Ok((std::mem::take(&mut answer.hits).len() as u64, answer))
     }
 
+    /// The same for a reader that waits. An answer without hits writes nothing but a CSV's header.
+    pub fn write_news(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
+        if self.media_type() != ARROW_STREAM {
+            let answer: AnswerBody = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
+            if answer.hits.is_empty() {
+                return Ok((0, answer));
+            }
+        }
+        let written = self.write_page(body, None)?;
+        self.sink.flush()?;
+        Ok(written)
+    }
+
     /// Writes the `groups` of an `answer` in place of its hits.
     pub fn write_groups(&mut self, groups: &GroupRows, answer: &AnswerBody) -> anyhow::Result<()> {
         match self.format {

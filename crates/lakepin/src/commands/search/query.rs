@@ -9,7 +9,8 @@ use chrono::{DateTime, Utc};
 use itertools::Itertools;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    Combine, Rank, SearchRequest, SideSnapshot, SnapshotChoice, SnapshotId, TextMode, parse_time,
+    Combine, Rank, SearchRequest, SideSnapshot, Since, SnapshotChoice, SnapshotId, TextMode,
+    parse_time,
 };
 use serde::de::DeserializeOwned;
 
@@ -56,6 +57,12 @@ pub struct QueryArgs {
     /// A SQL WHERE expression over filter columns
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     filter: Option<String>,
+    /// Only rows whose key matched no row in this earlier snapshot: its id, an ISO 8601 time or a tag
+    #[arg(long, value_name = "ID|TIME|TAG", allow_negative_numbers = true)]
+    since: Option<String>,
+    /// The filter columns that tell which rows are the same, for --since
+    #[arg(long, value_name = "COL,…")]
+    since_key: Option<Vec<ColumnList>>,
     /// What now() stands for in filters, such as 2027-01-04T10:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     now: Option<DateTime<Utc>>,
@@ -246,9 +253,17 @@ impl QueryArgs {
             bail!(exit::usage(format!("--side-snapshot names {table} twice")));
         }
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
+        let (earlier, key) = base.since.map(|it| (it.snapshot, it.key)).unzip();
+        let earlier = self.since.as_deref().map(earlier_snapshot).or(earlier);
+        let since = match (earlier, names(&self.since_key).or(key)) {
+            (Some(snapshot), Some(key)) => Some(Since { snapshot, key }),
+            (None, None) => None,
+            _ => bail!(exit::usage("--since and --since-key need each other")),
+        };
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
         Ok(SearchRequest {
             side_snapshots,
+            since,
             group_by: names(&self.group_by).unwrap_or(base.group_by),
             aggregates: aggregates.unwrap_or(base.aggregates),
             vector,
@@ -273,6 +288,14 @@ impl QueryArgs {
             explain: self.explain || base.explain,
             priority: base.priority,
         })
+    }
+}
+
+fn earlier_snapshot(flag: &str) -> SnapshotChoice {
+    match (flag.trim().parse(), parse_time(flag)) {
+        (Ok(id), _) => SnapshotChoice::Exact(SnapshotId(id)),
+        (_, Ok(time)) => SnapshotChoice::AsOf(time),
+        _ => SnapshotChoice::Ref(flag.trim().to_owned()),
     }
 }
 

@@ -6,7 +6,8 @@ use std::path::Path;
 use anyhow::Context;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    AnswerBody, MineRequest, Mining, SearchRequest, SnapshotChoice, SnapshotName, sides_to_repeat,
+    AnswerBody, MineRequest, Mining, SearchRequest, Since, SnapshotChoice, SnapshotName,
+    sides_to_repeat,
 };
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
@@ -39,6 +40,12 @@ impl ExportRecord {
         let query = SearchRequest {
             snapshot: kept.or(answered).filter(|_| query.cursor.is_none()),
             side_snapshots: sides_to_repeat(&first.other_sides(&table.to_string())),
+            since: query.since.clone().map(|since| match &first.since {
+                Some(earlier) if query.cursor.is_none() => {
+                    Since { snapshot: SnapshotChoice::Exact(earlier.id), ..since }
+                }
+                _ => since,
+            }),
             now: first.now,
             reading: first.reading.clone(),
             deadline_ms: None,

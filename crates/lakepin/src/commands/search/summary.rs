@@ -1,7 +1,7 @@
 //! All of an answer but its hits. It goes to standard error, so that pipes get only hits.
 
 use itertools::Itertools;
-use lakepin_query::api::{AggregateGroup, AnswerBody, LeftOut, SideNames};
+use lakepin_query::api::{AggregateGroup, AnswerBody, LeftOut, SideNames, SnapshotName};
 
 pub const MORE_REMAIN: &str = "raise --limit, or use --all";
 
@@ -33,6 +33,10 @@ pub fn staleness(ms: u64) -> String {
     format!("stale: it was last known to be the head {} s ago", ms / 1000)
 }
 
+pub fn since(earlier: &SnapshotName) -> String {
+    format!("new since snapshot {} of {}", earlier.id, earlier.committed_at)
+}
+
 pub fn left_out(rows: &LeftOut) -> String {
     format!("left out: {}", rows.reason)
 }
@@ -44,6 +48,7 @@ fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow:
         }
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
+    lines.extend(answer.since.as_ref().map(since));
     lines.extend(sides(&answer.side_snapshots));
     lines.extend(answer.staleness_ms.map(staleness));
     lines.extend(answer.left_out.as_ref().map(left_out));

@@ -156,8 +156,8 @@ impl MiningJob {
         source.view.check_confines(deadline).await.map_err(|failure| source.refusal(failure))?;
         let prompts = Prompts { node: &node, source: &source };
         let search = Arc::unwrap_or_clone(prompts.encode(&Arc::new(search), None, deadline).await?);
-        let mut sides = Sides::new(rights, wanted);
-        sides.begin(&node, &[], &search.side_snapshots, deadline).await?;
+        let mut sides = Sides::new(rights, &table, wanted);
+        sides.begin_query(&node, &[], &search, deadline).await?;
         named_sides::pin_for_one(&node, &search, &source, &mut sides, deadline).await?;
         let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
         let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
@@ -225,7 +225,7 @@ impl MiningJob {
             (turn, node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit)).await)
         };
         // The keys of its subqueries may take the room that it waits for.
-        let wait = if query.subqueried.sides.is_empty() { NO_DEADLINE } else { self.patience() };
+        let wait = if query.subqueried.lists.is_empty() { NO_DEADLINE } else { self.patience() };
         let full =
             |_| ErrorCode::Overloaded.because("no room for the hits beside the subqueries' keys");
         let (turn, memory) = timeout_at(Instant::now() + wait, memory).await.map_err(full)?;

@@ -57,7 +57,7 @@ impl Repeat {
         let is_approximate = vector.is_some() && !search.exact && !search.has_max_distance();
         let earlier = search.reading.as_ref().and_then(|it| Found::parse(it.note(Note::Hits)?));
         let mut repeat = is_approximate.then(|| Self {
-            fields: digest(&asked),
+            fields: digest(&asked) ^ search.since.as_ref().map_or(0, |it| digest(&it.key)),
             is_fused: rank.is_some(),
             earlier,
             among: None,
@@ -86,7 +86,8 @@ impl Repeat {
     }
 
     fn question(&self, about: &AnswerBody) -> u64 {
-        let sides: Vec<_> = about.side_snapshots.values().map(|it| Some(it.as_ref()?.id)).collect();
+        let sides = about.side_snapshots.values().map(|it| Some(it.as_ref()?.id));
+        let sides: Vec<_> = sides.chain(about.since.as_ref().map(|it| Some(it.id))).collect();
         digest(&(self.fields, about.snapshot.as_ref().map(|it| it.id), sides, about.now))
     }
 

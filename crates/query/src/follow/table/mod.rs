@@ -8,6 +8,7 @@ mod serve;
 mod status;
 mod store;
 
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use iceberg::spec::MAIN_BRANCH;
 use lakepin_blocks::ObjectRef;
 use lakepin_cluster::NodeCache;
 use lakepin_lake::TableName;
-use lakepin_version::{Index, WantedSnapshot};
+use lakepin_version::{Index, Resolution, WantedSnapshot};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -110,6 +111,19 @@ impl FollowedTable {
     pub fn has_missed(&self, root: ObjectRef) -> bool {
         let heard_at = self.state.borrow().held().map(|(.., heard_at)| heard_at);
         heard_at.is_none_or(|at| at.elapsed() > AWAY_AFTER) && !self.mounted.has(root)
+    }
+
+    /// Whether the snapshot `from` is known to be an ancestor of the snapshot `to`.
+    pub async fn has_line(&self, from: i64, to: i64) -> Result<bool> {
+        let metadata = self.observer.index().table.metadata;
+        let parent_of = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
+        let mut line = successors(Some(to), parent_of).take(metadata.snapshots().len() + 1);
+        if line.any(|id| id == from) {
+            return Ok(true);
+        }
+        // On `main`, the index's log also knows the snapshots that have expired.
+        let found = self.observer.resolve(&WantedSnapshot::Line { from, to }).await?;
+        Ok(matches!(found, Resolution::Root(_)))
     }
 
     /// Reads the catalog and the index's state, and waits until no version that they have replaced is served.

@@ -1,0 +1,70 @@
+//! `--follow`: asks what is new since each answer's snapshot. The nodes keep nothing for it.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lakepin_query::api::{AnswerBody, Priority, SearchRequest, SnapshotChoice};
+
+use super::output::Output;
+use super::{ApiClient, CUT_OFF, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS, page, summary};
+use crate::exit;
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// It ends only with an error.
+pub async fn run(
+    mut request: SearchRequest,
+    mut client: ApiClient,
+    mut output: Output,
+) -> anyhow::Result<()> {
+    let mut since = request.since.clone().context(exit::usage("--follow needs --since"))?;
+    let takes_head = matches!(request.snapshot, None | Some(SnapshotChoice::AtLeast(_)));
+    for (is_broken, rule) in [
+        (
+            !takes_head || request.cursor.is_some(),
+            "reads the newest snapshot, so it takes no other",
+        ),
+        (
+            request.allow_partial,
+            "takes no --allow-partial, since it would never give what is skipped",
+        ),
+        (request.limit == Some(0), "needs a --limit above 0"),
+        (output.is_repeatable(), "never ends, so it cannot write Parquet"),
+    ] {
+        ensure!(!is_broken, exit::usage(format!("--follow {rule}")));
+    }
+    let may_shrink = request.limit.is_none();
+    request.limit.get_or_insert(EXPORT_PAGE_HITS);
+    request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
+    request.priority.get_or_insert(Priority::Bulk);
+    loop {
+        let round = SearchRequest { since: Some(since.clone()), ..request.clone() };
+        let (hits, answer) = write_pages(round, &mut client, &mut output, may_shrink).await?;
+        if hits > 0 {
+            eprint!("{}", summary::describe(hits, &answer)?);
+        }
+        let answered = answer.snapshot.context("the answer names no snapshot")?;
+        since.snapshot = SnapshotChoice::Exact(answered.id);
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+}
+
+/// Writes each page that has hits. It gives their number, and the rest of the answer.
+async fn write_pages(
+    mut request: SearchRequest,
+    client: &mut ApiClient,
+    output: &mut Output,
+    may_shrink: bool,
+) -> anyhow::Result<(u64, AnswerBody)> {
+    let (mut all_hits, mut whole) = (0, AnswerBody::default());
+    loop {
+        let body = page(&mut request, client, output.media_type(), may_shrink).await?;
+        let (hits, answer) = output.write_news(body)?;
+        ensure!(!answer.truncated, exit::usage(CUT_OFF));
+        request = SearchRequest { cursor: answer.next_cursor.clone(), ..request.without_counts() };
+        (all_hits, whole) = (all_hits + hits, summary::followed_by(whole, answer));
+        if request.cursor.is_none() {
+            return Ok((all_hits, whole));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The values that a row has in several columns, as one key.
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::{ITEM_STEPS, Result, all, go_on};
+
+use super::by_row::{ValueRuns, WORD_ROWS};
+use super::expression::Expression;
+use super::grouping::FilterColumns;
+use super::key::{Key, KeyRef};
+use super::key_list::{KeyList, KeyUnion};
+use crate::RowSet;
+
+/// So many tuples are sorted at a time.
+const SORTED_AT_ONCE: usize = 1 << 16;
+
+/// Each row's values in some columns. A column that the segment lacks is null.
+struct RowValues(Vec<Option<std::sync::Arc<ValueRuns>>>);
+
+impl FilterColumns<'_> {
+    /// About the most memory that it takes to find the rows' values of `fields`.
+    pub fn bytes_for_tuples(self, fields: &[i32]) -> usize {
+        fields.iter().filter_map(|field| (self.part_of)(*field)).map(|it| it.bytes_for_runs()).sum()
+    }
+
+    /// Adds the tuple of `fields` of each row `among` some to `tuples`, for as long as those `may_grow`.
+    /// Takes one wave.
+    pub fn select_tuples(
+        self,
+        (fields, among): (&[i32], &RowSet),
+        tuples: &mut KeyUnion,
+        may_grow: &mut dyn FnMut(&KeyUnion) -> bool,
+    ) -> Result<()> {
+        let values = self.values_of(fields)?;
+        for rows in &among.iter().chunks(SORTED_AT_ONCE) {
+            go_on(SORTED_AT_ONCE)?;
+            if !may_grow(tuples) {
+                break;
+            }
+            let (mut bytes, mut ends) = (Vec::new(), vec![0]);
+            for row in rows {
+                values.write(row, 0..fields.len(), &mut bytes);
+                ends.push(bytes.len());
+            }
+            let sorted = ends.windows(2).map(|ends| &bytes[ends[0]..ends[1]]).sorted_unstable();
+            sorted.into_iter().try_for_each(|tuple| tuples.push(Key::Bytes(tuple)))?;
+        }
+        Ok(())
+    }
+
+    /// The rows whose tuple of `fields` is `listed`. Takes one wave.
+    pub(super) fn rows_with_tuples(self, fields: &[i32], listed: &KeyList) -> Result<RowSet> {
+        let (values, mut tuple, mut found) = (self.values_of(fields)?, Vec::new(), Vec::new());
+        let mut is_listed = |row, parts| {
+            tuple.clear();
+            values.write(row, 0..parts, &mut tuple);
+            listed
+                .seeker()
+                .first_from(Key::Bytes(&tuple))
+                .is_some_and(|it| it.bytes().starts_with(&tuple))
+        };
+        // The first column, such as an episode's, rules most rows out.
+        let mut by_first = HashMap::default();
+        for row in 0..self.rows {
+            if row.is_multiple_of(WORD_ROWS) {
+                go_on(ITEM_STEPS)?;
+            }
+            let may_be = *by_first.entry(values.rank(0, row)).or_insert_with(|| is_listed(row, 1));
+            found.extend((may_be && is_listed(row, fields.len())).then_some(row));
+        }
+        Ok(RowSet::from_sorted(found))
+    }
+
+    fn values_of(self, fields: &[i32]) -> Result<RowValues> {
+        let runs = |field: &i32| {
+            let (part, column) = ((self.part_of)(*field), Expression::column(*field));
+            part.map(|part| part.runs_of(self.reads, self.object, &column)).transpose()
+        };
+        all(fields.iter().map(runs)).map(RowValues)
+    }
+}
+
+impl RowValues {
+    fn rank(&self, column: usize, row: u32) -> u32 {
+        self.0[column].as_ref().map_or(0, |it| it.rank_at(row / WORD_ROWS, row % WORD_ROWS))
+    }
+
+    fn write(&self, row: u32, columns: std::ops::Range<usize>, tuple: &mut Vec<u8>) {
+        for column in columns {
+            let value = self.0[column].as_ref().and_then(|it| it.value(self.rank(column, row)));
+            write_part(value, tuple);
+        }
+    }
+}
+
+/// No part is the start of another, so tuples are equal only if all their parts are.
+fn write_part(value: Option<KeyRef<'_>>, tuple: &mut Vec<u8>) {
+    const NULL: u8 = u8::MAX;
+    let number = match value {
+        None => return tuple.push(NULL),
+        Some(Key::Number(number)) => (number << 1 ^ number >> 127) as u128,
+        Some(Key::Bytes(bytes)) => bytes.len() as u128,
+    };
+    let width = size_of::<u128>() - number.leading_zeros() as usize / 8;
+    tuple.push(width as u8);
+    tuple.extend(&number.to_le_bytes()[..width]);
+    tuple.extend(value.map(KeyRef::bytes).unwrap_or_default());
+}

@@ -1,0 +1,290 @@
+"""`since`: a row is new if it matches now, and no row with its key matched back then."""
+
+import itertools
+import json
+import random
+import subprocess
+from contextlib import closing
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from changes import writer
+from changes.scan import live_rows
+from harness import LAKEPIN, Oracle, Refused, eventually, frames
+from harness.mining import mine
+from harness.queries import FILTERS, TEXTS
+from pyiceberg.types import LongType
+
+import lakepin
+
+COLUMNS = "--filter=frame_id,episode_id,step,captured_at,model,reviewed,force"
+INDEX = ["--vector=embedding", "--text=notes", COLUMNS, "--max-segment-rows=300"]
+KEYS = [["frame_id"], ["frame_id"], ["episode_id"], ["force"], ["episode_id", "step"]]
+KEYS += [["model", "step", "reviewed"], ["force", "model"]]
+
+
+def rows_of(ids, seed=0):
+    """Frames of episodes that are interleaved, so that each lies in many segments."""
+    rows, ids = frames(0, len(ids), seed=seed), np.array(ids)
+    for name, values in {"frame_id": ids, "episode_id": ids // 400 * 7 + ids % 9}.items():
+        at = rows.schema.get_field_index(name)
+        rows = rows.set_column(at, name, pa.array(values, rows.schema.field(at).type))
+    return rows.append_column("step", pa.array(ids % 400 // 9))
+
+
+def head_of(table):
+    return str(table.refresh().current_snapshot().snapshot_id)
+
+
+def since(snapshot, *key):
+    return {"snapshot": {"exact": snapshot}, "key": list(key or ["frame_id"])}
+
+
+def ids_of(answer):
+    return sorted(hit["row"]["frame_id"] for hit in answer["hits"])
+
+
+def small_table(lake, service, name, rows=40):
+    table = lake.create_table(name, rows_of(range(rows)))
+    service.index(table, *INDEX)
+    return table
+
+
+@pytest.fixture(scope="module")
+def history(lake, service):
+    """A table, and a full scan of each snapshot that it has had."""
+    table, rng = lake.create_table("since.frames", rows_of(range(900))), random.Random(1)
+    service.index(table, *INDEX)
+    scans = {}
+
+    def note():
+        service.catch_up(table)
+        scans[head_of(table)] = Oracle(live_rows(table))
+
+    def replace(ids, seed):
+        """Gives the rows of `ids` other values, as a late label does."""
+        deletes = writer.equality_deletes(table.refresh(), frame_id=ids)
+        writer.commit(table, [deletes, *writer.files_of(table, rows_of(ids, seed))])
+
+    def delete_some():
+        file = rng.choice(live_rows(table.refresh())["_file"].to_pylist())
+        writer.commit(table, [writer.position_deletes(table, file, range(3, 40, 2))])
+
+    note()
+    for change in [
+        lambda: writer.append(table, rows_of(range(900, 1300), 1)),
+        lambda: replace(rng.sample(range(1300), 150), 2),
+        delete_some,
+        lambda: writer.compact(table),
+        lambda: writer.append(table, rows_of(range(1300, 1700), 3)),
+        delete_some,
+        lambda: replace(rng.sample(range(1700), 200), 4),
+    ]:
+        change()
+        note()
+    return table, scans
+
+
+def new_ids(now, then, request, key):
+    """Those of the rows of `now` whose keys did not match in `then`, as DuckDB compares them."""
+    matching = {part: request[part] for part in ["filter", "text"] if part in request}
+    if "max_distance" in (vector := request.get("vector", {})):
+        example = now.where(vector["like"])[0] if "like" in vector else None
+        values = vector.get("values") or now.vectors("embedding")[example].tolist()
+        matching["vector"] = {"values": values, "max_distance": vector["max_distance"]}
+    matched = pa.array([row for row, _ in then.ranking(matching)], pa.int64())
+    now.sql.register("matched", then.rows.select(key).take(matched))
+    same = " AND ".join(f"rows.{it} IS NOT DISTINCT FROM matched.{it}" for it in key)
+    query = f"SELECT frame_id FROM rows WHERE NOT EXISTS (FROM matched WHERE {same})"
+    return [id for (id,) in now.sql.execute(query).fetchall()]
+
+
+def test_random_queries_equal_the_difference_of_two_scans(service, history):
+    (table, scans), rng, with_hits = history, random.Random(2), 0
+    for _ in range(120):
+        first, last = (list(scans)[at] for at in sorted(rng.choices(range(len(scans)), k=2)))
+        now, key = scans[last], rng.choice(KEYS)
+        example = rng.choice(now.where("embedding IS NOT NULL"))
+        like = {"like": f"frame_id = {now.rows['frame_id'][example]}"}
+        values = {"values": [rng.gauss(0, 1) for _ in range(32)]}
+        within = {"max_distance": rng.choice([0.3, 0.9])}
+        parts = {
+            "vector": rng.choice([None, None, like, like | within, values | within]),
+            "text": rng.choice([None, {"query": rng.choice(TEXTS)}]),
+            "filter": rng.choice([None, rng.choice(FILTERS)]),
+            "distinct_by": rng.choice([None, None, None, "episode_id"]),
+        }
+        request = {name: part for name, part in parts.items() if part}
+        request |= {"count": True, "facets": ["model"], "exact": True, "limit": 20}
+        answer = service.search(
+            table, **request, snapshot={"exact": last}, since=since(first, *key)
+        )
+        listed = ", ".join(map(str, [-1, *new_ids(now, scans[first], request, key)]))
+        sql = f"({request.get('filter', 'true')}) AND frame_id IN ({listed})"
+        now.check(request | {"filter": sql}, answer)
+        assert answer["since"]["id"] == first and "side_snapshots" not in answer
+        with_hits += bool(answer["hits"])
+    assert with_hits > 50
+
+
+def test_a_compaction_adds_nothing(service, history):
+    table, scans = history
+    before, after = list(scans)[3:5]
+    assert set(scans[before].rows["_file"]).isdisjoint(scans[after].rows["_file"])
+    answer = service.search(table, snapshot={"exact": after}, since=since(before), count=True)
+    assert answer["count"] == 0
+
+
+def test_rising_keys_are_not_compared(service, history):
+    table, scans = history
+    before, after = list(scans)[4:6]
+    request = {"snapshot": {"exact": after}, "count": True, "explain": True}
+    answer = service.search(table, since=since(before), **request)
+    assert answer["count"] == 400
+    assert "subquery" not in [stage["name"] for stage in answer["explain"]["stages"]]
+
+
+def test_pages_batches_and_mined_sets_keep_the_snapshot_of_a_moving_name(lake, service):
+    table = small_table(lake, service, "since.moving")
+    first = int(head_of(table))
+    table.manage_snapshots().create_branch(first, "seen").commit()
+    second = writer.append(table, rows_of(range(40, 70)))
+    service.catch_up(table)
+    request = {"since": {"snapshot": {"ref": "seen"}, "key": "frame_id"}, "select": ["frame_id"]}
+    url = f"{service.urls[1]}/v1/tables/since.moving/batch"
+    pages = service.pages(table, limit=7, **request)
+    page, began = next(pages), service.http.post(url, json={"queries": [request | {"limit": 7}]})
+    assert sorted(mine(service, table, limit=99, **request)["frame_id"].to_pylist()) == [
+        *range(40, 70)
+    ]
+
+    table.refresh().manage_snapshots().create_branch(second, "seen").commit()
+    assert service.search(table, **request)["hits"] == []
+    assert sorted(id for it in [page, *pages] for id in ids_of(it)) == [*range(40, 70)]
+    cursor = json.loads(began.text.splitlines()[0])["next_cursor"]
+    assert len(service.search(table, cursor=cursor, limit=99, **request)["hits"]) == 23
+    queries = [request | {"limit": 99}, {"count": True}, {"since": since(str(second))}]
+    body = {"queries": queries, "resume": began.headers["Lakepin-Resume"]}
+    lines = map(json.loads, service.http.post(url, json=body).text.splitlines()[:-1])
+    resumed, plain, none = sorted(lines, key=lambda line: line["index"])
+    assert (ids_of(resumed), plain["count"], none["hits"]) == ([*range(40, 70)], 70, [])
+    with pytest.raises(Refused, match="cursor"):
+        service.search(table, cursor=cursor, select=["frame_id"])
+
+
+def test_columns_may_change_meanwhile(lake, service):
+    table = small_table(lake, service, "since.changing")
+    first = head_of(table)
+    writer.append(table, rows_of(range(40, 50)))
+    with table.update_schema() as update:
+        update.rename_column("frame_id", "id").add_column("grade", LongType())
+    lake.lakepin("index", "alter", "since.changing", "--add-filter=grade,video_uri", "--wait")
+    graded = rows_of([3, 4]).rename_columns({"frame_id": "id"})
+    writer.append(table, graded.append_column("grade", pa.array([1, None], pa.int64())))
+    service.catch_up(table)
+
+    def found(sql, key="id"):
+        answer = service.search(table, filter=sql, since=since(first, key), limit=99)
+        return sorted(hit["row"]["id"] for hit in answer["hits"])
+
+    assert (found("grade = 1"), found("grade IS NULL")) == ([3], [*range(40, 50)])
+    assert found("true", "grade") == [3]
+    for sql, key in [("video_uri LIKE 's3%'", "id"), ("true", "video_uri")]:
+        with pytest.raises(Refused, match="bad_request: since.snapshot: the index of that snap"):
+            found(sql, key)
+
+
+def test_what_cannot_be_answered_is_refused(lake, service):
+    table = small_table(lake, service, "since.refused")
+    expired = head_of(table)
+    kept, abandoned = (writer.append(table, rows_of([id])) for id in (40, 41))
+    service.catch_up(table)
+    table.manage_snapshots().rollback_to_snapshot(kept).commit()
+    head = str(writer.append(table, rows_of([42])))
+    service.catch_up(table)
+    kept, fused = since(str(kept)), {"vector": {"like": "frame_id = 1"}, "text": {"query": "cup"}}
+    assert ids_of(service.search(table, since=kept)) == [42]
+    for request, cause in [
+        ({"since": since(str(abandoned))}, "400 .*since.snapshot: .* no ancestor"),
+        ({"since": since(head), "snapshot": {"exact": expired}}, "400 .*no ancestor"),
+        ({"since": since("7")}, "404 .*since.snapshot: the table has no snapshot 7"),
+        ({"since": kept | {"snapshot": {"at_least": head}}}, "400 .*`exact`, `ref` or `as_of`"),
+        ({"since": kept | {"key": []}}, "400 .*at least one column"),
+        ({"since": kept | {"key": ["step"] * 5}}, "400 .*at most 4"),
+        ({"since": kept | {"key": ["video_uri"]}}, "400 .*since.key: `video_uri`"),
+        ({"since": kept, "rank": "fusion"} | fused, "400 .*since: under fusion"),
+        ({"since": kept, "filter": "step IN (SELECT step FROM since.refused)"}, "400 .*another"),
+    ]:
+        with pytest.raises(Refused, match=cause):
+            service.search(table, **request)
+
+
+def test_an_expired_snapshot_is_refused(lake, service):
+    lake.commits = False
+    try:
+        table = small_table(lake, service, "since.expired")
+    finally:
+        lake.commits = True
+    first = head_of(table)
+    writer.append(table, rows_of([40]))
+    service.catch_up(table)
+    writer.expire(table, int(first))
+    with pytest.raises(Refused, match=r"snapshot_expired: since\.snapshot: "):
+        service.search(table, since=since(first))
+
+
+def test_an_export_repeats_after_its_name_has_moved(lake, service, tmp_path):
+    table = small_table(lake, service, "since.exported")
+    table.manage_snapshots().create_branch(int(head_of(table)), "seen").commit()
+    second = writer.append(table, rows_of(range(40, 70)))
+    service.catch_up(table)
+    flags = ["since.exported", f"--url={service.urls[0]}", "-o"]
+    asked = ["--since=seen", "--since-key=episode_id,step"]
+    paths = [tmp_path / f"{it}.parquet" for it in range(4)]
+    lake.lakepin("search", *flags, paths[0], *asked, "--all")
+    lake.lakepin("mine", *flags, paths[1], *asked, "--limit=99", "--like=frame_id = 1")
+    kept = lake.lakepin("search", *flags, paths[2], *asked, "--keep=a", check=False)
+    assert kept.returncode == 2 and "--keep cannot keep the snapshot of --since" in kept.stderr
+    with lakepin.Client(service.urls) as client:
+        frames = client.table("since.exported")
+        query = {"since": {"ref": "seen"}, "since_key": ["episode_id", "step"]}
+        frames.export(paths[2], page_rows=7, **query)
+        frames.mine(limit=99, like="frame_id = 1", **query).to_parquet(paths[3])
+        table.refresh().manage_snapshots().create_branch(second, "seen").commit()
+        for path, command in zip(paths, itertools.cycle(["search", "mine"])):
+            lake.lakepin(command, *flags, tmp_path / "again.parquet", "--repeat", path)
+            rows = frames.repeat(path, tmp_path / "again.parquet").rows
+            assert rows > 25 and pc.min(pq.read_table(path)["frame_id"]).as_py() >= 40
+
+
+def test_both_clients_follow_each_match_once(lake, service, tmp_path):
+    table = small_table(lake, service, "since.followed")
+    first, printed = head_of(table), tmp_path / "printed"
+    flags = [f"--url={','.join(service.urls)}", f"--since={first}", "--since-key=frame_id"]
+    flags += ["--filter=step < 99", "--follow", "--limit=4", "--format=jsonl"]
+    with (
+        printed.open("w") as output,
+        lakepin.Client(service.urls) as client,
+        subprocess.Popen(
+            [LAKEPIN, "search", "since.followed", *flags], stdout=output, env=lake.environment
+        ) as command,
+    ):
+        query = {"since": first, "since_key": "frame_id", "filter": "step < 99", "limit": 4}
+        try:
+            with closing(client.table("since.followed").follow(every_s=0.1, **query)) as pages:
+                followed = (row["frame_id"] for page in pages for row in page.to_list())
+                for start in (40, 50, 60):
+                    writer.append(table, rows_of(range(start - 5, start + 10), seed=start))
+                    writer.compact(table)
+                    assert sorted(itertools.islice(followed, 10)) == [*range(start, start + 10)]
+            eventually(lambda: printed.read_text().count("\n") >= 30 or command.poll())
+        finally:
+            command.terminate()
+    rows = [json.loads(line)["row"] for line in printed.read_text().splitlines()]
+    assert sorted(row["frame_id"] for row in rows) == [*range(40, 70)]
+    for more in ["--ref=main", "--allow-partial", "--format=parquet"]:
+        refused = lake.lakepin("search", "since.followed", *flags[:-1], more, check=False)
+        assert refused.returncode == 2 and "--follow" in refused.stderr
