@@ -32,7 +32,7 @@ fn main() -> Result<ExitCode> {
         cases.extend(CASES.iter().map(ToString::to_string));
     }
     let titles = MeasuredWork::COLUMNS.iter().map(|(title, _)| format!("{title:>7}"));
-    println!("{:40} recall {}", "kind", titles.format(" "));
+    println!("{:40} recall {}   digest", "kind", titles.format(" "));
     let mut outcome = ExitCode::SUCCESS;
     for name in &cases {
         let CaseReport { rows, segments, cells, bytes, ways } =
@@ -62,9 +62,9 @@ fn main() -> Result<ExitCode> {
     Ok(outcome)
 }
 
-fn print(Measured { kind, recall, work }: &Measured) {
+fn print(Measured { kind, recall, work, digest }: &Measured) {
     let sign = if *recall < PROMISED_RECALL { '!' } else { ' ' };
     let values = work.values().into_iter().zip(MeasuredWork::COLUMNS);
     let values = values.map(|(value, (_, places))| format!("{value:7.places$}"));
-    println!("{kind:40} {recall:6.3}{sign}{}", values.format(" "));
+    println!("{kind:40} {recall:6.3}{sign}{} {digest:08x}", values.format(" "));
 }

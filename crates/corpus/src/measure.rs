@@ -67,6 +67,8 @@ pub struct Measured {
     pub recall: f64,
     /// What the searches counted.
     pub work: MeasuredWork,
+    /// A hash of the rows that they chose. A change that is to leave all hits the same must leave this.
+    pub digest: u32,
 }
 
 impl Measured {
@@ -87,12 +89,13 @@ impl Measured {
     }
 
     fn weighed<'a>(kind: &str, shares: impl Iterator<Item = (f64, &'a Self)>) -> Self {
-        let (mut recall, mut work) = (0.0, MeasuredWork::default());
+        let (mut recall, mut work, mut digest) = (0.0, MeasuredWork::default(), 0);
         for (share, one) in shares {
             (recall, work) = (recall + share * one.recall, work.plus(share, one.work));
+            digest = one.digest.wrapping_add(digest);
         }
         // A sum's rounding must not decide whether it keeps the promise.
-        Self { kind: kind.into(), recall: (recall * 1e9).round() / 1e9, work }
+        Self { kind: kind.into(), recall: (recall * 1e9).round() / 1e9, work, digest }
     }
 }
 
@@ -140,7 +143,10 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<CaseReport> {
             let (candidates, work) =
                 timed(&mut cpu_ms, || search(&index, &directory, prepared, way))?;
             let recall = right.recall(&table, case.metric, query, &candidates);
-            Ok(Measured { kind: String::new(), recall, work: MeasuredWork { cpu_ms, ..work } })
+            let rows = candidates.iter().map(|it| (it.cell.segment, it.row)).collect_vec();
+            let digest = xxhash_rust::xxh3::xxh3_64(&lakepin_blocks::to_bytes(&rows)) as u32;
+            let work = MeasuredWork { cpu_ms, ..work };
+            Ok(Measured { kind: String::new(), recall, work, digest })
         };
         let measured = queries.par_iter().zip(&right).with_max_len(1).map(run_one);
         let measured = measured.collect::<Result<Vec<_>>>()?;
