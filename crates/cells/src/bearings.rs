@@ -77,7 +77,7 @@ impl Stripe<'_> {
                 || residual_length > SCENELESS.0 * centre_length
                     && group_length > SCENELESS.1 * centre_length,
             whitened_length: length(&whitened) as f32,
-            of_product: seed(whitening.colour(&direction(&from_group), 1.0)),
+            of_product: is_remote.then(|| seed(whitening.colour(&direction(&from_group), 1.0))),
             from_cell: seed(whitening.whiten(&from_cell, space.unit)),
             from_group: seed(whitened),
             residual_length,

@@ -151,9 +151,9 @@ impl<'a> Scorer<'a> {
         with_lanes!(probe, |lanes| picks.score_both(
             lanes,
             probe.terms,
-            (layers, 0),
+            layers,
             #[inline(always)]
-            |ScoredPicks { scores: own, count, .. }, _| append(&mut scores, own, count),
+            |ScoredPicks { scores: own, count, .. }| append(&mut scores, own, count),
         ));
         scores
     }

@@ -30,8 +30,77 @@ pub struct ScoredPicks {
     pub radii: [f32; LANES],
     /// What a set bit of each first layer stands for.
     pub factors: [f32; LANES],
+    /// The sums of the first layers' signs.
+    pub sums: [f32; LANES],
     /// How many lanes hold a pick.
     pub count: usize,
+}
+
+/// Picks whose first layers are scored, with what those hold.
+#[derive(Default)]
+pub struct Survivors {
+    pub picks: Picks,
+    /// The sums, the radii and the factors.
+    firsts: [Vec<f32>; 3],
+}
+
+impl Survivors {
+    pub fn with_room_for_a_lot() -> Self {
+        let firsts = [(); 3].map(|()| Vec::with_capacity(2 * LOT));
+        Self { picks: Picks::with_room_for_a_lot(), firsts }
+    }
+
+    /// Adds those of some `scored` picks whose bits are set in `mask`.
+    #[inline(always)]
+    pub fn add(&mut self, lanes: impl Lanes, scored: &ScoredPicks, mask: u16) {
+        let (count, [sums, radii, factors]) = (mask.count_ones() as usize, &mut self.firsts);
+        self.picks.append(lanes.kept(scored.codes, mask), lanes.kept(scored.parents, mask), count);
+        append(sums, lanes.kept(scored.sums, mask), count);
+        append(radii, lanes.kept(scored.radii, mask), count);
+        append(factors, lanes.kept(scored.factors, mask), count);
+    }
+
+    /// Takes them out, and scores them by their second layers too, which are `codes`. `visit` also gets the words that end those.
+    #[inline(always)]
+    pub fn score(
+        &mut self,
+        lanes: impl Lanes,
+        terms: ScoreFactors,
+        codes: Layer,
+        mut visit: impl FnMut(ScoredPicks, &Ends),
+    ) {
+        self.firsts.iter_mut().for_each(|values| values.extend([0.0; LANES - 1]));
+        let [sums, radii, factors] = self.firsts.each_ref().map(|it| it.as_chunks().0);
+        let mut done = 0;
+        self.picks.drain(
+            lanes,
+            [codes],
+            #[inline(always)]
+            |&codes, &parents, count, [fine]| {
+                let (sums, radii, factors) = (sums[done], radii[done], factors[done]);
+                done += 1;
+                let scores = by_both_layers(terms, &parents, &sums, fine);
+                visit(
+                    ScoredPicks { codes, parents, scores, radii, factors, sums, count },
+                    &fine.ends,
+                );
+            },
+        );
+        self.firsts.iter_mut().for_each(Vec::clear);
+    }
+}
+
+#[inline(always)]
+fn by_both_layers(
+    terms: ScoreFactors,
+    parents: &[f32; LANES],
+    first_sums: &[f32; LANES],
+    fine: &LaneScores,
+) -> [f32; LANES] {
+    each(|it| {
+        let Second { factor, bias, .. } = Second::of_lane(&fine.ends, it);
+        terms.score(parents[it], bias, factor, first_sums[it] + SECOND_WEIGHT * fine.sums[it])
+    })
 }
 
 impl Picks {
@@ -105,24 +174,24 @@ impl Picks {
     }
 
     /// Takes them out 16 at a time. `visit` gets their numbers, their parents' scores, how many they are,
-    /// and what some `layers` hold of them. So many of those are `at_hand` in the processor's cache.
+    /// and what some `layers` hold of them.
     #[inline(always)]
     fn drain<const LAYERS: usize>(
         &mut self,
         lanes: impl Lanes,
-        (layers, at_hand): ([Layer; LAYERS], usize),
+        layers: [Layer; LAYERS],
         mut visit: impl FnMut(&Sixteen, &[f32; LANES], usize, [&LaneScores; LAYERS]),
     ) {
         let (Some(&code), Some(&parent)) = (self.codes.last(), self.parents.last()) else { return };
         let (mut left, mut reads) = (self.len(), [[LaneScores::default(); BLOCK]; LAYERS]);
         self.append([code; LANES], [parent; LANES], LANES - 1);
         let (picks, parents) = (self.codes.as_chunks().0, self.parents.as_chunks().0);
-        for layer in &layers[at_hand..] {
+        for layer in &layers {
             picks.iter().take(AHEAD).for_each(|some| fetch(layer.rows, some));
         }
         for (block, (some, parents)) in picks.chunks(BLOCK).zip(parents.chunks(BLOCK)).enumerate() {
             for layer in 0..LAYERS {
-                let later = picks.get(BLOCK * block + AHEAD..).filter(|_| layer >= at_hand);
+                let later = picks.get(BLOCK * block + AHEAD..);
                 lanes.read(layers[layer], some, later.unwrap_or_default(), &mut reads[layer]);
             }
             for (index, (some, parents)) in some.iter().zip(parents).enumerate() {
@@ -145,7 +214,7 @@ impl Picks {
     ) {
         self.drain(
             lanes,
-            ([codes], 0),
+            [codes],
             #[inline(always)]
             |&some, &parents, count, [LaneScores { sums, ends }]| {
                 let score = |it| {
@@ -160,38 +229,32 @@ impl Picks {
                     scores: each(score),
                     radii,
                     factors,
+                    sums: *sums,
                     count,
                 });
             },
         );
     }
 
-    /// The same for both `layers`, of which so many are `at_hand` in the cache. `visit` also gets the words
-    /// that end the second.
+    /// The same for both `layers`.
     #[inline(always)]
     pub fn score_both(
         &mut self,
         lanes: impl Lanes,
         terms: ScoreFactors,
-        (layers, at_hand): ([Layer; 2], usize),
-        mut visit: impl FnMut(ScoredPicks, &Ends),
+        layers: [Layer; 2],
+        mut visit: impl FnMut(ScoredPicks),
     ) {
         self.drain(
             lanes,
-            (layers, at_hand),
+            layers,
             #[inline(always)]
             |&codes, &parents, count, [coarse, fine]| {
-                let score = |it| {
-                    let Second { factor, bias, .. } = Second::of_lane(&fine.ends, it);
-                    let sum = coarse.sums[it] + SECOND_WEIGHT * fine.sums[it];
-                    terms.score(parents[it], bias, factor, sum)
-                };
+                let (scores, sums) =
+                    (by_both_layers(terms, &parents, &coarse.sums, fine), coarse.sums);
                 let radii = each(|lane| First::of_lane(&coarse.ends, lane).radius());
                 let factors = each(|lane| First::of_lane(&coarse.ends, lane).factor());
-                visit(
-                    ScoredPicks { codes, parents, scores: each(score), radii, factors, count },
-                    &fine.ends,
-                );
+                visit(ScoredPicks { codes, parents, scores, radii, factors, sums, count });
             },
         );
     }

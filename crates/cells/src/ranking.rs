@@ -55,9 +55,9 @@ impl EntryRanking {
                 picks.score_both(
                     lanes,
                     terms,
-                    (tree.groups.layers(terms.is_dot), 0),
+                    tree.groups.layers(terms.is_dot),
                     #[inline(always)]
-                    |ScoredPicks { scores: own, radii, count, .. }, _| {
+                    |ScoredPicks { scores: own, radii, count, .. }| {
                         append(&mut scores, own, count);
                         append(
                             &mut hopes,

@@ -1,14 +1,15 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
 use lakepin_nearest::{CandidateCell, ListedCell, floor_margin};
+use lakepin_segment::prefetch_line;
 use lakepin_segment::vector::CellId;
 
 use crate::codes::{Layer, Second};
 use crate::lanes::probe::{CodeProbe, ones};
-use crate::lanes::{Lanes, each, prefetch_line, with_lanes};
+use crate::lanes::{Lanes, each, with_lanes};
 use crate::meter::{WorkKind, WorkMeter};
 use crate::outliers::Outliers;
-use crate::picks::{LOT, Picks, ScoredPicks, first_lanes};
+use crate::picks::{LOT, Picks, ScoredPicks, Survivors, first_lanes};
 use crate::stripe::Member;
 
 /// So many bits of a bitmap can be read at once, from any place on.
@@ -42,7 +43,7 @@ pub struct Sieve {
     /// The entries that wait for their first layers to be scored.
     pub picks: Picks,
     /// Those that wait for their second.
-    survivors: Picks,
+    survivors: Survivors,
     pieces: Vec<EntryBits>,
 }
 
@@ -136,7 +137,7 @@ impl Sieve {
     pub fn new(cosine: f32, doubt: f32, error: f32) -> Self {
         let (found, reaching, pieces) = (Vec::with_capacity(2 * LOT), Vec::new(), Vec::new());
         let [limit, reach] = [f32::MAX; 2];
-        let [picks, survivors] = [(); 2].map(|()| Picks::with_room_for_a_lot());
+        let (picks, survivors) = (Picks::with_room_for_a_lot(), Survivors::with_room_for_a_lot());
         Self {
             cosine,
             doubt,
@@ -206,12 +207,9 @@ impl Sieve {
                 let plains = each(|it| terms.hope(scores[it], scored.radii[it], 0.0));
                 let mask = lanes.at_most(hopes, bound) | lanes.at_most(plains, cut);
                 let mask = mask & first_lanes(scored.count);
-                let count = mask.count_ones() as usize;
-                survivors.append(
-                    lanes.kept(scored.codes, mask),
-                    lanes.kept(scored.parents, mask),
-                    count,
-                );
+                if mask != 0 {
+                    survivors.add(lanes, &scored, mask);
+                }
             },
         ));
         meter.lap(WorkKind::First, &|| (0, 0));
@@ -224,26 +222,26 @@ impl Sieve {
         outliers: &Outliers,
         meter: &mut dyn WorkMeter,
     ) {
-        let earlier = self.survivors.len();
+        let earlier = self.survivors.picks.len();
         self.first_layers(probe, outliers.codes(), meter);
-        for code in &mut self.survivors.codes[earlier..] {
+        for code in &mut self.survivors.picks.codes[earlier..] {
             *code = outliers.places[*code as usize].0;
         }
     }
 
     /// How many entries wait for their second layers.
     pub fn waiting(&self) -> usize {
-        self.survivors.len()
+        self.survivors.picks.len()
     }
 
     /// Scores those by both layers.
     pub fn second_layers(&mut self, probe: &CodeProbe, member: &Member, meter: &mut dyn WorkMeter) {
         let Self { survivors, found, reaching, cosine, error, limit, reach, lean, .. } = self;
-        let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.len());
-        with_lanes!(probe, |lanes| survivors.score_both(
+        let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.picks.len());
+        with_lanes!(probe, |lanes| survivors.score(
             lanes,
             terms,
-            (layers, 1),
+            layers[1],
             #[inline(always)]
             |ScoredPicks { parents, scores, radii, factors, count, .. }, ends| {
                 let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));

@@ -65,9 +65,9 @@ impl ShardScan<'_> {
         with_lanes!(probe, |lanes| picks.score_both(
             lanes,
             probe.terms,
-            (member.shard.layers(), 0),
+            member.shard.layers(),
             #[inline(always)]
-            |ScoredPicks { scores: own, count, .. }, _| append(&mut scores, own, count),
+            |ScoredPicks { scores: own, count, .. }| append(&mut scores, own, count),
         ));
         self.sieve.scanned += some.len();
         self.meter.lap(WorkKind::Second, &|| (0, 2 * some.len()));

@@ -1,7 +1,8 @@
 //! What a search asks in one step, and what the directory answers. Segments answer with `RoundFindings`.
 
+use bytemuck::{Pod, Zeroable};
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{CellId, Effort, ScanRound};
+use lakepin_segment::vector::{CellId, Effort, ScanRound, packed};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bearings, MarkProbe, Probed, Rule};
@@ -61,7 +62,8 @@ pub struct StripeReport {
 }
 
 /// A cell of a [`CellListing`].
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
 pub struct ListedCell {
     /// The cell.
     pub cell: CellId,
@@ -77,8 +79,10 @@ pub struct ListedCell {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct CellListing {
     /// In no order.
+    #[serde(with = "packed")]
     pub cells: Vec<ListedCell>,
     /// Tight cells that those have pushed off the list. A few may be on it too.
+    #[serde(with = "packed")]
     pub behind: Vec<ListedCell>,
     /// The cells that surround the query, each after its kin key.
     pub surrounding: Vec<(f32, CellId)>,

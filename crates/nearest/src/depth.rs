@@ -108,7 +108,7 @@ mod tests {
             whitened_length: length as f32,
             from_centre: seed.clone(),
             centre_distance: length,
-            of_product: seed,
+            of_product: Some(seed),
             is_remote: true,
             lacks_scene: true,
         };

@@ -1,36 +1,57 @@
 //! Sorts the thousands of cells that a ranking has, in about linear time.
 
+use itertools::Itertools;
 use lakepin_segment::vector::{KeyedCell, by_key};
 
-/// Sorts `cells` by their keys. Most keys lie close to the last, so they are first dealt into bins by that.
+/// A key's place between the least and the greatest has two digits of so many bits.
+const DIGIT_BITS: u32 = 10;
+const DIGITS: usize = 1 << DIGIT_BITS;
+
+/// Sorts `cells` by their keys. They are dealt by the two digits of those, after which hardly any tie.
 pub(crate) fn sorted(cells: &[KeyedCell]) -> Vec<KeyedCell> {
-    let Some(&first) = cells.first() else { return Vec::new() };
-    let (least, most) = cells
-        .iter()
-        .fold((first.0, first.0), |(least, most), it| (it.0.min(least), it.0.max(most)));
-    let per_key = cells.len() as f64 / (most - least);
-    let bin = |it: &KeyedCell| (((it.0 - least) * per_key) as usize).min(cells.len() - 1);
-    let mut all = cells.to_vec();
-    if !per_key.is_normal() || cells.iter().any(|it| it.0.is_nan()) {
-        all.sort_unstable_by(by_key);
-        return all;
+    let (mut least, mut most, mut has_nan) = (f64::INFINITY, f64::NEG_INFINITY, false);
+    for &(key, ..) in cells {
+        least = if key < least { key } else { least };
+        most = if key > most { key } else { most };
+        has_nan |= key.is_nan();
     }
-    let mut starts = vec![0; cells.len() + 1];
-    cells.iter().for_each(|it| starts[bin(it)] += 1);
-    (1..starts.len()).for_each(|bin| starts[bin] += starts[bin - 1]);
-    for cell in cells {
-        starts[bin(cell)] -= 1;
-        all[starts[bin(cell)]] = *cell;
+    let per_key = (DIGITS * DIGITS - 1) as f64 / (most - least);
+    if !per_key.is_normal() || has_nan || cells.len() < DIGITS / 8 {
+        return cells.iter().copied().sorted_unstable_by(by_key).collect();
     }
-    for ends in starts.windows(2).filter(|ends| ends[1] - ends[0] > 1) {
-        all[ends[0]..ends[1]].sort_unstable_by(by_key);
+    let place = |it: &KeyedCell| ((it.0 - least) * per_key) as u32;
+    let mut places = cells.iter().map(place).zip(0u32..cells.len() as u32).collect_vec();
+    let mut dealt = vec![(0, 0); places.len()];
+    deal(&places, 0, &mut dealt);
+    deal(&dealt, DIGIT_BITS, &mut places);
+    let mut all = places.iter().map(|it| cells[it.1 as usize]).collect_vec();
+    let mut start = 0;
+    for tied in places.chunk_by(|a, b| a.0 == b.0) {
+        if tied.len() > 1 {
+            all[start..][..tied.len()].sort_unstable_by(by_key);
+        }
+        start += tied.len();
     }
     all
 }
 
+/// Orders some `pairs` by the digit of their first numbers from this `shift` on. Ties keep their order.
+fn deal(pairs: &[(u32, u32)], shift: u32, dealt: &mut [(u32, u32)]) {
+    let digit = |pair: &(u32, u32)| (pair.0 >> shift) as usize % DIGITS;
+    let (mut starts, mut end) = ([0u32; DIGITS], 0);
+    pairs.iter().for_each(|pair| starts[digit(pair)] += 1);
+    for start in &mut starts {
+        (*start, end) = (end, end + *start);
+    }
+    for pair in pairs {
+        let next = &mut starts[digit(pair)];
+        dealt[*next as usize] = *pair;
+        *next += 1;
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
     use lakepin_segment::vector::CellId;
 
     use super::*;

@@ -6,7 +6,7 @@
 use std::f32::consts::FRAC_2_PI;
 
 use lakepin_segment::vector::kernels::dot;
-use lakepin_segment::vector::{CellId, MarkedPiece};
+use lakepin_segment::vector::{CellId, MarkedPiece, packed};
 use serde::{Deserialize, Serialize};
 
 use crate::marks::{Census, ResidualSigns, TIERS, Tier, TierReach};
@@ -15,7 +15,7 @@ use crate::stopping::FEWEST_GAPS;
 
 /// The direction of a whitened residual, at length 1. It is the same in all stripes of a tree.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Direction(Vec<f32>);
+pub struct Direction(#[serde(with = "packed")] Vec<f32>);
 
 impl Direction {
     /// That of a vector of any length.
@@ -86,8 +86,8 @@ pub struct Bearings {
     pub from_centre: Seed,
     /// Its distance from that centre.
     pub centre_distance: f64,
-    /// The residual that has the greatest product with it.
-    pub of_product: Seed,
+    /// The residual that has the greatest product with it, if it is remote.
+    pub of_product: Option<Seed>,
     /// Whether it belongs to no cell, as a prompt does. It then lies further from all than from the table's
     /// centre, or than rows do from that. Or it lies near that centre, where only a cell of unrelated rows has its centroid.
     pub is_remote: bool,

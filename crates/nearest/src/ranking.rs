@@ -26,15 +26,14 @@ fn lot(CellId { segment, cell }: CellId) -> u64 {
 
 /// Some of the cells that lie `behind` so many `earlier` ones. Each doubling of the rank has about as many, since a
 /// miss is likeliest just behind a scan. A cell's claim does not depend on where the scan ends, so it can be foreseen.
-fn sample<'a>(
-    behind: &'a [KeyedCell],
-    earlier: usize,
-    rule: &Rule,
-) -> impl Iterator<Item = &'a KeyedCell> {
-    let claims =
-        behind.iter().zip(earlier..).map(|(it, rank)| (lot(it.1) as f64 * rank as f64, it));
+/// It gives their places.
+fn sample(behind: &[KeyedCell], earlier: usize, rule: &Rule) -> impl Iterator<Item = usize> {
+    let claim = |(place, it): (usize, &KeyedCell)| {
+        // Claims are not negative, so their bits are in their order.
+        ((lot(it.1) as f64 * (earlier + place) as f64).to_bits(), place)
+    };
     let one_in = behind.len() / rule.sampled_cells.max(1) + 1;
-    claims.k_smallest_by(behind.len() / one_in, |a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+    behind.iter().enumerate().map(claim).k_smallest_relaxed(behind.len() / one_in).map(|it| it.1)
 }
 
 /// Who ranks the cells, and by what.
@@ -123,7 +122,8 @@ impl CellRanking {
         self.last_floor = unnamed.map(|it| it.floor).reduce(f64::min);
         self.is_complete = self.last_floor.is_none();
         let best = all.iter().flat_map(|it| &it.best);
-        let ranked = best.clone().map(|it| it.keyed).filter(|it| it.0 <= end).collect_vec();
+        let mut ranked = Vec::with_capacity(all.iter().map(|it| it.best.len()).sum());
+        best.clone().filter(|it| it.keyed.0 <= end).for_each(|it| ranked.push(it.keyed));
         let mut ranked = order::sorted(&ranked);
 
         let last = ranked.iter().rev().take(ranked.len().div_ceil(GROWTH));
@@ -135,13 +135,16 @@ impl CellRanking {
         let is_due_anyway = |key| self.is_new_way && key <= self.head_end.min(end);
         let others = best.filter(|it| !is_due_anyway(it.keyed.0));
         let others = others.chain(all.iter().flat_map(|it| &it.behind));
-        self.floors = others.map(|it| (it.floor, it.keyed.1)).collect();
+        self.floors =
+            Vec::with_capacity(all.iter().map(|it| it.best.len() + it.behind.len()).sum());
+        others.for_each(|it| self.floors.push((it.floor, it.keyed.1)));
         let surrounding = all.iter().flat_map(|it| &it.surrounding).copied();
         self.surrounding.extend(surrounding.filter(|(_, cell)| !scans.has(cell)));
 
-        let scanned = ranked.extract_if(.., |it| scans.has(&it.1)).collect_vec();
+        if !scans.is_empty() {
+            self.note(&ranked.extract_if(.., |it| scans.has(&it.1)).collect_vec());
+        }
         self.rest = ranked;
-        self.note(&scanned);
         after_head
     }
 
@@ -195,14 +198,20 @@ impl CellRanking {
 
     /// Hands out its next `count` cells, and a sample of the others.
     pub fn take(&mut self, count: usize, rule: &Rule) -> Vec<CellId> {
-        let mut behind = self.rest.split_off(count);
+        let (next, behind) = self.rest.split_at(count);
         let plains = behind.iter().map(|it| it.2);
         let bar = plains.k_smallest_by(rule.plainest_cells + 1, f32::total_cmp).last();
-        let drawn = sample(&behind, self.scanned.len() + count, rule);
-        let drawn: HashSet<_> = drawn.map(|it| it.1).collect();
-        let is_sampled = |it: &mut KeyedCell| drawn.contains(&it.1) || Some(it.2) < bar;
-        self.rest.extend(behind.extract_if(.., is_sampled));
-        let next = std::mem::replace(&mut self.rest, behind);
+        let plainest = behind.iter().positions(|it| Some(it.2) < bar);
+        let drawn = sample(behind, self.scanned.len() + count, rule).chain(plainest);
+        let drawn = drawn.sorted_unstable().dedup().collect_vec();
+        let next =
+            next.iter().chain(drawn.iter().map(|place| &behind[*place])).copied().collect_vec();
+        let (mut start, mut kept) = (count, 0);
+        for end in drawn.iter().map(|place| count + place).chain([self.rest.len()]) {
+            self.rest.copy_within(start..end, kept);
+            (start, kept) = (end + 1, kept + end - start);
+        }
+        self.rest.truncate(kept);
         self.note(&next);
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
@@ -217,7 +226,7 @@ impl CellRanking {
     ) -> Vec<CellId> {
         let count = (FORESEEN_SCANS * self.scanned.len() as f64) as usize;
         let (next, behind) = self.rest.split_at(count.min(self.rest.len()));
-        let drawn = sample(behind, self.scanned.len() + next.len(), rule);
+        let drawn = sample(behind, self.scanned.len() + next.len(), rule).map(|it| &behind[it]);
         let plainest = behind.iter().k_smallest_by(rule.plainest_cells, |a, b| a.2.total_cmp(&b.2));
         let mut cells: HashSet<_> =
             next.iter().chain(drawn).chain(plainest).map(|it| it.1).collect();

@@ -112,7 +112,7 @@ impl Trail {
         let from_group = by_group?.from_group.clone();
         let nearest =
             stripes.into_iter().min_by(|a, b| a.residual_length.total_cmp(&b.residual_length))?;
-        let own = if nearest.is_remote { &nearest.of_product } else { &nearest.from_cell };
+        let own = nearest.of_product.as_ref().unwrap_or(&nearest.from_cell);
         let mut seeds = vec![own.clone(), from_group];
         let are_same = |a: &Seed, b: &Seed| a.direction.cosine(&b.direction) >= SAME;
         seeds.dedup_by(|a, b| are_same(a, b));

@@ -23,7 +23,7 @@ pub use columns::{Columns, VectorColumn};
 pub use dictionary::{Dictionary, DictionaryWriter};
 pub use mask::Mask;
 pub use packed::Packed;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_line};
 pub use row_map::{Address, RowFinder, RowMap, Span};
 pub use rows::{Partition, RowBits, RowSet};
 pub use segment::{BuiltSegment, Segment, SegmentBuilder};

@@ -1,13 +1,24 @@
 //! A hint to the processor's cache.
 
-/// Starts to bring `values` into the processor's cache.
+/// Starts to bring `values` into the processor's cache. Its branches depend only on their size, and not on
+/// how they lie across lines.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..values.as_ptr().addr() % 64 + size_of_val(values)).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().cast::<i8>().wrapping_add(offset)) };
+    let (start, bytes) = (values.as_ptr().cast::<u8>(), size_of_val(values));
+    for line in 0..bytes.div_ceil(64) {
+        prefetch_line(start.wrapping_add(64 * line));
     }
-    let _ = values;
+    if bytes > align_of::<T>() {
+        prefetch_line(start.wrapping_add(bytes - 1));
+    }
+}
+
+/// The same for the line at any address.
+#[inline(always)]
+pub fn prefetch_line<T>(_address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+    }
 }

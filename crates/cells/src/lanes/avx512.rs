@@ -48,7 +48,7 @@ pub struct Wide<'a> {
 
 impl<'a> Wide<'a> {
     pub fn of(probe: &'a CodeProbe) -> Option<Self> {
-        let tables = probe.tables.get_or_init(|| {
+        let tables = probe.wide_tables.get_or_init(|| {
             let is_able = is_x86_feature_detected!("avx512bw")
                 && is_x86_feature_detected!("avx512vl")
                 && is_x86_feature_detected!("avx512vbmi")

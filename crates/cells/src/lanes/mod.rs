@@ -10,12 +10,12 @@ pub mod avx512;
 pub mod probe;
 
 use bytemuck::Pod;
+use lakepin_segment::prefetch_line;
 use lakepin_segment::vector::kernels::{FlatRows, masked_sums};
-use lakepin_segment::vectorised;
 
 pub use crate::codes::{Ends, LANES};
 use crate::codes::{Layer, end_of};
-use crate::lanes::probe::{CodeProbe, Pass, ones};
+use crate::lanes::probe::{CodeProbe, ones};
 
 /// The numbers of some codes.
 pub type Sixteen = [u32; LANES];
@@ -59,35 +59,19 @@ macro_rules! with_lanes {
                 #[inline(always)]
                 || $body,
             ),
+            #[cfg(target_arch = "x86_64")]
+            probe if let Some($lanes) = $crate::lanes::avx2::Narrow::of(probe) => $lanes.enter(
+                #[inline(always)]
+                || $body,
+            ),
             probe => {
                 let $lanes = $crate::lanes::Plain(probe);
-                $crate::lanes::enter(
-                    #[inline(always)]
-                    || $body,
-                )
+                $body
             }
         }
     };
 }
 pub(crate) use with_lanes;
-
-vectorised! {
-    pub fn enter<T>(body: impl FnOnce() -> T) -> T {
-        body()
-    }
-}
-
-/// The sum of the bytes of a `pass` at the set bits of each picked code.
-#[inline(always)]
-fn sums_of(pass: &Pass, codes: Layer, picks: &Sixteen) -> [i32; LANES] {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(tables) = pass.tables.get_or_init(|| avx2::Avx2Tables::of(&pass.bytes)) {
-        return tables.masked_sums(codes.signs, codes.rows, picks);
-    }
-    let mut sums = [0; LANES];
-    masked_sums(&pass.bytes[..codes.signs], codes.rows, picks, &mut sums);
-    sums
-}
 
 /// The version for any processor.
 #[derive(Clone, Copy)]
@@ -100,7 +84,9 @@ impl Lanes for Plain<'_> {
             later.get(index).into_iter().for_each(|later| fetch(codes.rows, later));
             read.sums = [0.0; LANES];
             for pass in &self.0.passes {
-                pass.add(codes.signs, sums_of(pass, codes, picks), &mut read.sums);
+                let mut sums = [0; LANES];
+                masked_sums(&pass.bytes[..codes.signs], codes.rows, picks, &mut sums);
+                pass.add(codes.signs, sums, &mut read.sums);
             }
             for (lane, pick) in picks.iter().enumerate() {
                 let end: [u32; 4] = end_of(codes.rows.get(*pick));
@@ -141,28 +127,21 @@ impl Lanes for Plain<'_> {
 /// Starts to bring some codes into the processor's cache, line by line if they follow one another.
 #[inline(always)]
 pub fn fetch(FlatRows { bytes, stride }: FlatRows, picks: &Sixteen) {
+    let start = |pick: u32| bytes.as_ptr().wrapping_add((pick as usize).wrapping_mul(stride));
     if picks[LANES - 1].wrapping_sub(picks[0]) == LANES as u32 - 1 {
-        let start = bytes.as_ptr().wrapping_add(picks[0] as usize * stride);
-        return (0..=LANES * stride / 64)
-            .for_each(|line| prefetch_line(start.wrapping_add(64 * line)));
+        for line in 0..LANES * stride / 64 + 1 {
+            prefetch_line(start(picks[0]).wrapping_add(64 * line));
+        }
+        return;
     }
-    for pick in picks {
-        let start = bytes.as_ptr().wrapping_add(*pick as usize * stride);
-        prefetch_line(start);
-        prefetch_line(start.wrapping_add(stride - 1));
+    for &pick in picks {
+        prefetch_line(start(pick));
+        prefetch_line(start(pick).wrapping_add(stride - 1));
     }
-    for offset in (64..stride).step_by(64) {
-        let base = bytes.as_ptr().wrapping_add(offset);
-        picks.iter().for_each(|pick| prefetch_line(base.wrapping_add(*pick as usize * stride)));
-    }
-}
-
-#[inline(always)]
-pub fn prefetch_line<T>(_address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+    for line in 1..stride.div_ceil(64) {
+        for &pick in picks {
+            prefetch_line(start(pick).wrapping_add(64 * line));
+        }
     }
 }
 
@@ -193,14 +172,18 @@ mod tests {
     #[test]
     fn every_version_equals_the_plain_one() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for (width, end_bytes) in [64, 128, 192, 256, 768].into_iter().cartesian_product([8, 16]) {
-            let query = (0..width).map(|_| rng.f32() - 0.5).collect_vec();
+        let shapes = [64, 128, 192, 256, 768].into_iter().cartesian_product([8, 16]);
+        for (width, end_bytes) in shapes.cycle().take(150) {
+            // Equal values and set bits make the greatest sums.
+            let (spread, least) = *rng.choice(&[(1.0, 0), (1.0, 0), (0.0, 0), (0.0, 255)]).unwrap();
+            let middle = if spread > 0.0 || rng.bool() { 0.5 } else { -0.5 };
+            let query = (0..width).map(|_| spread * rng.f32() - middle).collect_vec();
             let signs = if end_bytes == 8 { width.min(256) } else { width };
             let stride = signs / 8 + end_bytes;
-            let bytes = (0..50 * stride).map(|_| rng.u8(..)).collect_vec();
+            let bytes = (0..50 * stride).map(|_| rng.u8(least..)).collect_vec();
             let codes = Layer { rows: FlatRows { bytes: &bytes, stride }, signs };
             let probes = [CodeProbe::new(&query, None), CodeProbe::with_rest(&query)];
-            for (probe, _) in probes.iter().cartesian_product(0..100) {
+            for (probe, _) in probes.iter().cartesian_product(0..10) {
                 let picks: [u32; LANES] = std::array::from_fn(|_| rng.u32(..50));
                 let word = rng.u64(..) & rng.choice([0, u64::MAX, 0x0101_0101_8000_0001]).unwrap();
                 let [fast, plain] = [
@@ -208,6 +191,10 @@ mod tests {
                     results(Plain(probe), codes, picks, word),
                 ];
                 assert_eq!(fast, plain);
+                #[cfg(target_arch = "x86_64")]
+                if let Some(lanes) = avx2::Narrow::of(probe) {
+                    assert_eq!(lanes.enter(|| results(lanes, codes, picks, word)), plain);
+                }
             }
         }
     }

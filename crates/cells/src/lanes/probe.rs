@@ -15,7 +15,9 @@ pub struct CodeProbe {
     pub squared_length: f32,
     pub terms: ScoreFactors,
     #[cfg(target_arch = "x86_64")]
-    pub tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx512::Avx512Tables>>>,
+    pub wide_tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx512::Avx512Tables>>>,
+    #[cfg(target_arch = "x86_64")]
+    pub narrow_tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx2::Avx2Tables>>>,
 }
 
 /// A vector that is rounded to seven bits, so that a sum of four values fits a byte.
@@ -26,8 +28,6 @@ pub struct Pass {
     sums: Vec<i32>,
     /// What a sum of its bytes under a code's signs adds to a score, for each unit of the code's factor.
     weight: f32,
-    #[cfg(target_arch = "x86_64")]
-    pub tables: std::cell::OnceCell<Option<crate::lanes::avx2::Avx2Tables>>,
 }
 
 impl Pass {
@@ -40,8 +40,6 @@ impl Pass {
             step: rounded.step,
             squared_length: rounded.sum_of_squares as f32 * rounded.step * rounded.step,
             weight: rounded.step * if is_dot { -1.0 } else { -2.0 },
-            #[cfg(target_arch = "x86_64")]
-            tables: Default::default(),
         }
     }
 
@@ -120,7 +118,9 @@ impl CodeProbe {
             passes: vec![pass],
             terms: ScoreFactors { is_dot: axis.is_some(), of_bias: along.unwrap_or(1.0) },
             #[cfg(target_arch = "x86_64")]
-            tables: Default::default(),
+            wide_tables: Default::default(),
+            #[cfg(target_arch = "x86_64")]
+            narrow_tables: Default::default(),
         }
     }
 

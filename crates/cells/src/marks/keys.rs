@@ -6,6 +6,8 @@
 
 use lakepin_segment::vectorised;
 
+use crate::lanes::{LANES, append, each};
+
 /// A tier's lists hold on average between this many marks and four times as many.
 const LEAST_LIST_MARKS: usize = 8;
 /// A ranking tells the sums of axes apart in so many steps for each deviation.
@@ -135,12 +137,20 @@ impl KeysByLoss {
 
     /// At least the best `count` of its keys followed by a `part` of so many `bits`, or all.
     fn times(&self, part: &Self, bits: u32, count: usize) -> Self {
-        let mut all = Self { keys: Vec::new(), starts: vec![0] };
+        let keys = Vec::with_capacity(2 * count + LANES);
+        let mut all = Self { keys, starts: vec![0] };
+        // A few keys of one loss are written at once, with whatever follows them.
+        let ends = [&part.keys[..], &[0; LANES]].concat();
         for loss in 0..self.losses() + part.losses() - 1 {
             for own in (loss + 1).saturating_sub(part.losses())..self.losses().min(loss + 1) {
-                let ends = part.with_loss(loss - own);
-                for start in self.with_loss(own) {
-                    all.keys.extend(ends.iter().map(|end| start << bits | end));
+                let (first, end) = (part.starts[loss - own], part.starts[loss - own + 1]);
+                for start in self.with_loss(own).iter().map(|start| start << bits) {
+                    let mut done = first;
+                    while done < end {
+                        let some = &ends[done..][..LANES];
+                        append(&mut all.keys, each(|it| start | some[it]), LANES.min(end - done));
+                        done += LANES;
+                    }
                 }
             }
             all.starts.push(all.keys.len());

@@ -9,11 +9,12 @@ use bytemuck::{Pod, Zeroable};
 use itertools::izip;
 
 use crate::lanes::probe::ones;
+use crate::lanes::{LANES, each};
 
 /// A line is asked of the memory so many lines before it is read.
 const LINES_AHEAD: usize = 96;
 /// The numbers of a list's lines are written so many at a time, which is mostly all at once.
-const LINES_AT_ONCE: usize = 16;
+const LINES_AT_ONCE: usize = LANES;
 
 /// The signs of two, four or eight marks.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -39,6 +40,8 @@ pub(super) struct Test {
 #[derive(Default)]
 pub(super) struct LineCourse {
     lines: Vec<u32>,
+    /// Only so many of those count.
+    count: usize,
     /// For each, a bit for every word that is in its list.
     words: Vec<u8>,
     passed: Vec<u32>,
@@ -46,27 +49,33 @@ pub(super) struct LineCourse {
 
 impl LineCourse {
     /// Writes out the lines of `lists` of marks that have so many `WORDS`.
+    #[inline(always)]
     fn lay<const WORDS: usize>(&mut self, lists: &[Range<u32>]) {
-        let words = |list: &Range<u32>| list.start as usize * WORDS..list.end as usize * WORDS;
-        let lines = |words: &Range<usize>| words.start / 8..words.end.div_ceil(8);
-        let lists = lists.iter().filter(|list| !list.is_empty()).map(words);
-        let (count, mut end) = (lists.clone().map(|list| lines(&list).len()).sum::<usize>(), 0);
-        self.lines.resize(count + LINES_AT_ONCE, 0);
+        // No sum here can wrap, and checks for that would double the instructions.
+        let (marks_a_line, mut end) = (8 / WORDS as u32, 0usize);
+        let lines = |list: &Range<u32>| list.start / marks_a_line..list.end.div_ceil(marks_a_line);
+        let lists = lists.iter().filter(|list| !list.is_empty());
+        let count = lists.clone().map(|list| lines(list).len()).fold(0, usize::wrapping_add);
+        self.lines.resize(self.lines.len().max(count + LINES_AT_ONCE), 0);
         self.words.clear();
         self.words.resize(count, u8::MAX);
+        let (all, words) = (&mut self.lines[..], &mut self.words[..]);
         for list in lists {
-            let own = lines(&list);
-            for done in (0..own.len()).step_by(LINES_AT_ONCE) {
-                let some = self.lines[end + done..][..LINES_AT_ONCE].iter_mut();
-                some.zip((own.start + done) as u32..).for_each(|(place, line)| *place = line);
+            let (own, first) = (lines(list), end);
+            end = end.wrapping_add(own.len());
+            let (mut line, mut place) = (own.start, first);
+            while place < end {
+                let some: [u32; LINES_AT_ONCE] = each(|it| line.wrapping_add(it as u32));
+                all[place..][..LINES_AT_ONCE].copy_from_slice(&some);
+                line = line.wrapping_add(LINES_AT_ONCE as u32);
+                place = place.wrapping_add(LINES_AT_ONCE);
             }
-            self.words[end] = u8::MAX << (list.start % 8);
-            end += own.len();
-            self.words[end - 1] &= u8::MAX >> (list.end.wrapping_neg() % 8);
+            let [before, behind] = [list.start, list.end.wrapping_neg()];
+            words[first] = u8::MAX << (before % marks_a_line * WORDS as u32);
+            words[end.wrapping_sub(1)] &= u8::MAX >> (behind % marks_a_line * WORDS as u32);
         }
-        self.lines.truncate(count);
-        self.words.resize(count.next_multiple_of(8), 0);
-        self.passed.resize(self.passed.len().max(8 * (count / WORDS + 2)), 0);
+        self.count = count;
+        self.words.resize(count.next_multiple_of(64), 0);
     }
 
     /// How many marks pass, given a function that sets a bit for the first word of each such mark of a line.
@@ -76,22 +85,31 @@ impl LineCourse {
         lines: &[SignLine],
         passing: impl Fn(&SignLine) -> u8,
     ) -> usize {
-        let (picks, passed, mut count) = (&self.lines[..], &mut self.passed[..], 0);
-        picks.iter().take(LINES_AHEAD).for_each(|pick| ask_for(&lines[*pick as usize]));
-        // A store to a place that depends on a line would hold up the reads after it. So this loop has none.
-        for (place, (pick, words)) in picks.iter().zip(&mut self.words).enumerate() {
-            if let Some(later) = picks.get(place + LINES_AHEAD) {
-                ask_for(&lines[*later as usize]);
-            }
+        let picks = &self.lines[..self.count];
+        let (first, later) = picks.split_at(LINES_AHEAD.min(picks.len()));
+        let ask = |pick: &u32| ask_for(lines.as_ptr().wrapping_add(*pick as usize));
+        first.iter().for_each(ask);
+        let (words, last_words) = self.words.split_at_mut(later.len());
+        // A store to a place that depends on a line would hold up the reads after it. So these loops have none.
+        for (pick, words, later) in izip!(picks, words, later) {
+            ask(later);
             *words &= passing(&lines[*pick as usize]);
         }
-        for (picks, firsts) in picks.chunks(8).zip(self.words.as_chunks::<8>().0) {
-            for word in ones(u64::from_le_bytes(*firsts)) {
-                passed[count] = picks[word / 8] * (8 / WORDS as u32) + (word % 8 / WORDS) as u32;
-                count += 1;
+        for (pick, words) in picks[later.len()..].iter().zip(last_words) {
+            *words &= passing(&lines[*pick as usize]);
+        }
+        // Few lines have a mark that passes, so 64 are tested with one branch.
+        self.passed.clear();
+        for (picks, words) in picks.chunks(64).zip(self.words.as_chunks::<64>().0) {
+            let has_any = (0..64).fold(0, |any, line| any | u64::from(words[line] != 0) << line);
+            for line in ones(has_any) {
+                let number = |word: usize| picks[line] * (8 / WORDS as u32) + (word / WORDS) as u32;
+                for word in ones(words[line].into()) {
+                    self.passed.push(number(word));
+                }
             }
         }
-        count
+        self.passed.len()
     }
 }
 
@@ -123,22 +141,26 @@ impl Test {
             // SAFETY: the processor has the features that the function is compiled for.
             return unsafe { with_avx512::<WORDS>(self, lines, course) };
         }
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi1") {
+            // SAFETY: as above.
+            return unsafe { with_avx2::<WORDS>(self, lines, course) };
+        }
         word_by_word::<WORDS>(self, lines, course)
     }
 }
 
 /// The second cache can wait for three times as many lines as the first.
 #[inline(always)]
-fn ask_for(_line: &SignLine) {
+fn ask_for(_line: *const SignLine) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(_line).cast());
+        _mm_prefetch::<_MM_HINT_T1>(_line.cast());
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx2+popcnt"))]
 fn word_by_word<const WORDS: usize>(
     test: &Test,
     lines: &[SignLine],
@@ -155,6 +177,45 @@ fn word_by_word<const WORDS: usize>(
             firsts = firsts << WORDS | u8::from(differences <= test.most);
         }
         firsts
+    })
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,bmi1")]
+fn with_avx2<const WORDS: usize>(
+    test: &Test,
+    lines: &[SignLine],
+    course: &mut LineCourse,
+) -> usize {
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    let [[signs, _], [counted, _]]: [[__m256i; 2]; 2] = cast([test.signs, test.counted]);
+    // Each half of a byte looks up how many of its counted signs differ.
+    let ones = cast(std::array::from_fn::<u8, 32, _>(|half| (half % 16).count_ones() as u8));
+    let (of_halves, most) = (_mm256_set1_epi8(15), _mm256_set1_epi32(test.most as i32));
+    let of_low = _mm256_and_si256(counted, of_halves);
+    let of_high = _mm256_and_si256(_mm256_srli_epi16::<4>(counted), of_halves);
+    let counts = |words| {
+        let bits = _mm256_xor_si256(words, signs);
+        let low = _mm256_shuffle_epi8(ones, _mm256_and_si256(bits, of_low));
+        let high =
+            _mm256_shuffle_epi8(ones, _mm256_and_si256(_mm256_srli_epi16::<4>(bits), of_high));
+        _mm256_sad_epu8(_mm256_add_epi8(low, high), _mm256_setzero_si256())
+    };
+    course.run::<WORDS>(lines, |line| {
+        let [first, last]: [__m256i; 2] = cast(*line);
+        let mut counts = _mm256_or_si256(counts(first), _mm256_slli_epi64::<32>(counts(last)));
+        if WORDS > 1 {
+            counts = _mm256_add_epi32(counts, _mm256_shuffle_epi32::<0b01_00_11_10>(counts));
+        }
+        if WORDS > 2 {
+            counts = _mm256_add_epi32(counts, _mm256_permute4x64_epi64::<0b01_00_11_10>(counts));
+        }
+        let by_word = _mm256_permutevar8x32_epi32(counts, cast([0, 2, 4, 6, 1, 3, 5, 7]));
+        let failing = _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpgt_epi32(by_word, most)));
+        !failing as u8 & (u8::MAX / ((1 << WORDS) - 1))
     })
 }
 
@@ -204,6 +265,13 @@ mod tests {
             let passing = test.passing((64 * WORDS, &lines), &lists, course).to_vec();
             let count = word_by_word::<WORDS>(&test, &lines, course);
             assert_eq!(passing, course.passed[..count]);
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi1") {
+                course.lay::<WORDS>(&lists);
+                // SAFETY: the processor has the features that the function is compiled for.
+                let count = unsafe { with_avx2::<WORDS>(&test, &lines, course) };
+                assert_eq!(passing, course.passed[..count]);
+            }
             let passes = |mark: &u32| {
                 let own = &bytemuck::cast_slice::<_, u64>(&lines)[*mark as usize * WORDS..];
                 let words = izip!(&own[..WORDS], test.signs.0, test.counted.0);

@@ -1,6 +1,7 @@
 //! Intersections, unions and differences.
 
 use itertools::{EitherOrBoth, Itertools};
+use multiversion::multiversion;
 
 use super::RowSet;
 use super::build::SortedWords;
@@ -20,8 +21,10 @@ impl RowSet {
             return many.clone();
         }
         match (few.places(), many.places()) {
-            (Some(_), _) => few.masked_by(|place| many.word_at(place)),
-            (None, Some(_)) => many.masked_by(|place| few.word_at(place)),
+            (Some(places), _) => few.masked_with(words_at(many, places), |word, kept| word & kept),
+            (None, Some(places)) => {
+                many.masked_with(words_at(few, places), |word, kept| word & kept)
+            }
             (None, None) => {
                 let pairs = few.0.words.iter().zip(&many.0.words);
                 Self::from_words(pairs.map(|(a, b)| a & b).collect())
@@ -35,7 +38,9 @@ impl RowSet {
             return self.clone();
         }
         match self.places() {
-            Some(_) => self.masked_by(|place| !other.word_at(place)),
+            Some(places) => {
+                self.masked_with(words_at(other, places), |word, removed| word & !removed)
+            }
             None => {
                 let mut words = self.0.words.clone();
                 other.apply_to(&mut words, |word, removed| word & !removed);
@@ -104,6 +109,14 @@ impl RowSet {
         if self.0.words.len() <= other.0.words.len() { (self, other) } else { (other, self) }
     }
 
+    /// A sparse set, with each of its words put together `with` one of as many `masks`.
+    #[inline(always)]
+    fn masked_with(&self, masks: Vec<u64>, with: impl Fn(u64, u64) -> u64) -> Self {
+        let words = self.0.words.iter().zip(masks).map(|(word, mask)| with(*word, mask));
+        let places = self.places().unwrap_or_default();
+        Self::of_occupied(places.len(), places.iter().copied().zip(words))
+    }
+
     /// Those of its rows that `mask` keeps, which is asked for ascending places.
     #[inline(always)]
     pub(super) fn masked_by(&self, mut mask: impl FnMut(u32) -> u64) -> Self {
@@ -114,4 +127,26 @@ impl RowSet {
         let masked = places.iter().zip(words).map(|(&place, word)| (place, word & mask(place)));
         Self::of_occupied(words.len(), masked)
     }
+}
+
+/// The words of a `set` at some `places`. Each step is a short loop of its own, so that its waits for the memory overlap.
+#[multiversion(targets("x86_64+avx2+popcnt+bmi1+bmi2+lzcnt"))]
+fn words_at(set: &RowSet, places: &[u32]) -> Vec<u64> {
+    let words = &set.0.words[..];
+    let mut found = vec![0; places.len()];
+    match &set.0.places {
+        None => found.iter_mut().zip(places).for_each(|(index, place)| *index = u64::from(*place)),
+        Some(stored) => {
+            places.iter().for_each(|place| stored.prefetch(*place));
+            for (index, place) in found.iter_mut().zip(places) {
+                let (below, is_stored) = stored.find(*place);
+                *index = std::hint::select_unpredictable(is_stored, below, words.len()) as u64;
+            }
+        }
+    }
+    for found in &mut found {
+        let word = words.get(*found as usize);
+        *found = *std::hint::select_unpredictable(word.is_some(), word, Some(&0)).unwrap_or(&0);
+    }
+    found
 }

@@ -44,14 +44,7 @@ impl Partition {
     /// The rows of one part.
     #[inline]
     pub fn range(&self, part: u32) -> Range<u32> {
-        let &[start, end] = self.bounds(part);
-        start..end
-    }
-
-    /// The same where it lies in memory, so that it can be prefetched.
-    #[inline]
-    pub fn bounds(&self, part: u32) -> &[u32; 2] {
-        self.bounds[part as usize..].first_chunk().expect("the part exists")
+        self.bounds[part as usize]..self.bounds[part as usize + 1]
     }
 
     /// The part that holds `row`, which is below [`Partition::rows`].

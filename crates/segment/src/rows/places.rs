@@ -2,6 +2,8 @@
 
 use lakepin_blocks::Weight;
 
+use crate::prefetch::prefetch_line;
+
 /// The places that one entry of the index covers.
 const ENTRY_PLACES: u32 = u32::BITS;
 
@@ -38,6 +40,26 @@ impl Places {
             (entry.before, before) = (before, through);
         }
         Self { list, index }
+    }
+
+    /// How many listed places are below `place`, of which so many are `known`.
+    #[inline(always)]
+    pub fn below_from(&self, known: usize, place: u32) -> usize {
+        if !self.index.is_empty() {
+            return self.find(place).0;
+        }
+        // Counting a few at a time has no branch that depends on the data, unless it must go far.
+        let below = |some: &[u32]| some.iter().filter(|it| **it < place).count();
+        match self.list[known..].first_chunk::<8>().map(|some| below(some)) {
+            Some(count @ ..8) => known + count,
+            _ => known + self.list[known..].partition_point(|it| *it < place),
+        }
+    }
+
+    /// Starts to bring what [`Places::find`] reads into the processor's cache.
+    #[inline(always)]
+    pub fn prefetch(&self, place: u32) {
+        prefetch_line(self.index.as_ptr().wrapping_add((place / ENTRY_PLACES) as usize));
     }
 
     /// How many listed places are below `place`, and whether it is listed itself.

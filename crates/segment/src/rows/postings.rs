@@ -9,7 +9,7 @@ use lakepin_blocks::{Result, Weight};
 
 use super::encoding::{bitmap, take_run};
 use super::{RowSet, WORD_ROWS, bits_below};
-use crate::prefetch;
+use crate::prefetch_line;
 
 /// A skip passes over about this many bytes of runs at least, and under twice as many.
 const SKIPPED_BYTES: usize = 16;
@@ -62,9 +62,14 @@ impl Postings {
             PostingsForm::Runs(runs) => runs,
         };
         // These loads do not wait for each other, as those between the runs would.
-        for skip in among.words().filter_map(|(place, _)| runs.skip_to(place)) {
-            prefetch(&runs.bytes[skip.offset as usize..][..1]);
-        }
+        among.words().for_each(|(place, _)| {
+            prefetch_line(runs.skips.as_ptr().wrapping_add((place >> runs.shift) as usize));
+        });
+        among.words().filter_map(|(place, _)| runs.skip_to(place)).for_each(|skip| {
+            let start = runs.bytes.as_ptr().wrapping_add(skip.offset as usize);
+            prefetch_line(start);
+            prefetch_line(start.wrapping_add(SKIPPED_BYTES));
+        });
         let mut cursor = WordCursor { runs, rest: &runs.bytes, run: 0..0 };
         among.masked_by(|place| cursor.word_at(place))
     }
@@ -98,8 +103,34 @@ impl WordCursor<'_> {
             if self.run.end >= (place + 1) * WORD_ROWS || self.rest.is_empty() {
                 return word;
             }
+            if self.take_lone_rows(place, &mut word) {
+                continue;
+            }
             self.run = take_run(&mut self.rest, self.run.end, u32::MAX).expect("it was checked");
         }
+    }
+
+    /// Adds to the `word` at a `place` the next runs, as long as they are single rows of two bytes at most. The
+    /// rows of a common word mostly are, and their lengths are too random to branch on. Tells whether it took any.
+    #[inline(always)]
+    fn take_lone_rows(&mut self, place: u32, word: &mut u64) -> bool {
+        let (before, limit) = (self.rest.len(), (place + 1) * WORD_ROWS);
+        while self.run.end < limit
+            && let &[low, high, ..] = self.rest
+        {
+            let has_two = low >> 7;
+            let high = high & has_two.wrapping_neg();
+            // The varint of a single row is odd.
+            if (high >> 7) | (!low & 1) == 1 {
+                break;
+            }
+            let skipped = u32::from(low & 0x7F) >> 1 | u32::from(high) << 6;
+            let row = self.run.end.wrapping_add(skipped);
+            self.run = row..row.wrapping_add(1);
+            self.rest = &self.rest[1 + usize::from(has_two)..];
+            *word |= u64::from(row / WORD_ROWS == place) << (row % WORD_ROWS);
+        }
+        self.rest.len() < before
     }
 }
 

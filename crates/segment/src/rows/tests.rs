@@ -72,7 +72,7 @@ fn ranges_equal_a_tree_set() {
         let set: RowSet = model.iter().rev().copied().collect();
         let longest = rng.choice([1, 5, 256, 2_000]).unwrap();
         let partition = Partition::new((0..rng.usize(0..200)).map(|_| rng.u32(1..=longest)));
-        let mut touched = Vec::new();
+        let (mut touched, mut window_of) = (Vec::new(), set.windows());
         for part in 0..partition.rows().checked_sub(1).map_or(0, |row| partition.part_of(row) + 1) {
             let Range { start, end } = partition.range(part);
             assert_eq!(partition.part_of(rng.u32(start..end)), part);
@@ -80,7 +80,7 @@ fn ranges_equal_a_tree_set() {
             touched.extend(expected.first().map(|_| part));
             assert_eq!(set.count_range(start..end) as usize, expected.len());
             assert_eq!(set.iter_range(start..end).collect_vec(), expected);
-            let window = set.window(start..end.min(start + 256));
+            let window = window_of(start..end.min(start + 256));
             let near = expected.iter().map(|row| row - start).filter(|at| *at < 256).collect_vec();
             assert_eq!((window.count() as usize, window.iter().collect_vec()), (near.len(), near));
             assert_eq!(set.contains(start), model.contains(&start));

@@ -89,12 +89,39 @@ vectorised! {
     }
 }
 
+/// Some `values`, plus so many times any `other`, plus `step` times `bytes`.
+#[derive(Clone, Copy)]
+pub(super) struct Combination<'a> {
+    pub values: &'a [f32],
+    pub other: Option<(f32, &'a [f32])>,
+    pub bytes: &'a [i8],
+    pub step: f32,
+}
+
 vectorised! {
-    /// Writes `values`, plus so many `times` the `other`, plus `step` times `bytes`.
-    pub(super) fn combine(sums: &mut [f32], values: &[f32], other: &[f32], times: f32, bytes: &[i8], step: f32) {
-        for (sum, value, other, &byte) in itertools::izip!(sums, values, other, bytes) {
-            *sum = value + times * other + step * f32::from(byte);
+    /// Works out a combination in some `room`, and rounds it as [`quantise`] does. Returns the step and the sum.
+    pub(super) fn quantise_combination(sum: Combination, room: &mut [f32], rounded: &mut [i8]) -> (f32, i32) {
+        let Combination { values, other, bytes, step } = sum;
+        let mut largest = 0;
+        let mut put = |place: &mut f32, value: f32| {
+            (*place, largest) = (value, largest.max(value.to_bits() & (u32::MAX >> 1)));
+        };
+        if let Some((times, other)) = other {
+            for (place, value, other, &byte) in itertools::izip!(&mut *room, values, other, bytes) {
+                put(place, value + times * other + step * f32::from(byte));
+            }
+        } else {
+            for (place, value, &byte) in itertools::izip!(&mut *room, values, bytes) {
+                put(place, value + step * f32::from(byte));
+            }
         }
+        let largest = f32::from_bits(largest).max(1e-35);
+        let (per_step, mut sum) = (127.0 / largest, 0);
+        for (byte, value) in rounded.iter_mut().zip(&*room) {
+            let rounded = (value * per_step + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i32;
+            (*byte, sum) = (rounded as i8, rounded.wrapping_add(sum));
+        }
+        (largest / 127.0, sum)
     }
 }
 

@@ -24,6 +24,7 @@ mod moments;
 mod order;
 mod outliers;
 mod overlaps;
+pub mod packed;
 mod part;
 mod points;
 mod query;

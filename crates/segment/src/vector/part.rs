@@ -23,7 +23,7 @@ use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::CellId;
 use super::shelf::{SHELF_CELLS, Shelved};
 use super::simd::FlatRows;
-use crate::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::{Partition, RowSet};
 
 /// With more, a sum of products of bytes could overflow.
@@ -85,6 +85,17 @@ impl Cell {
     }
 }
 
+/// All that a scan needs of a cell beside its centroid and its rows, in half a line of the processor's cache.
+#[derive(Debug, Clone, Copy)]
+#[repr(align(32))]
+pub(super) struct CellFacts {
+    pub stored: Cell,
+    pub first_place: u32,
+    /// Its centroid's distances from the centre, and from zero.
+    pub length: f32,
+    pub norm: f32,
+}
+
 /// The centroids at one bit a value, which is little enough to scan for every query.
 #[derive(Debug)]
 pub(super) struct Sketch {
@@ -117,6 +128,7 @@ pub struct VectorPart {
     pub(super) usual_cell_rows: u16,
     /// The places of each cell's rows.
     pub(super) partition: Partition,
+    pub(super) facts: Vec<CellFacts>,
     /// Where each cell starts in the object, and then where the last ends.
     offsets: Vec<u64>,
     pub(super) sketch: Sketch,
@@ -210,7 +222,14 @@ impl VectorPart {
         let radii = radii.sorted_by(f32::total_cmp).collect_vec();
         let ordinary_radius = radii.get(radii.len() * 3 / 4).copied().unwrap_or(0.0);
         let resident = Resident::default();
+        let facts = (0..cells.len()).map(|cell| CellFacts {
+            stored: cells[cell],
+            first_place: partition.range(cell as u32).start,
+            length: sketch.lengths[cell],
+            norm: sketch.norms[cell],
+        });
         Self {
+            facts: facts.collect(),
             centre_length,
             typical_length,
             ordinary_radius,
@@ -248,7 +267,7 @@ impl VectorPart {
     /// The rows of some of its `cells`, which are in ascending order.
     pub fn rows_of(&self, reads: &Reads, object: ObjectId, cells: &[CellId]) -> Result<RowSet> {
         let cells = &cells[..cells.partition_point(|id| (id.cell as usize) < self.cells())];
-        cells.iter().for_each(|id| prefetch(self.partition.bounds(id.cell)));
+        cells.iter().for_each(|id| prefetch_line(&self.facts[id.cell as usize]));
         let places = RowSet::from_ranges(cells.iter().map(|id| self.places(id.cell)));
         Ok(self.order(reads, object)?.numbers_at(&places))
     }
@@ -332,14 +351,17 @@ impl VectorPart {
         self.partition.rows()
     }
 
+    #[inline]
     pub(super) fn places(&self, cell: u32) -> Range<u32> {
-        self.partition.range(cell)
+        let CellFacts { first_place, stored, .. } = self.facts[cell as usize];
+        first_place..first_place + u32::from(stored.rows)
     }
 
     /// A cell's centroid less the centre, as bytes and what each counts.
+    #[inline]
     pub fn centroid(&self, cell: u32) -> (&[i8], f32) {
         let bytes = &self.header.centroids[cell as usize * self.width..][..self.width];
-        (bytes, self.header.cells[cell as usize].step)
+        (bytes, self.facts[cell as usize].stored.step)
     }
 
     /// Whether a cell mixes so many streams that its centroid hardly differs from its neighbours'.
@@ -355,22 +377,27 @@ impl VectorPart {
     }
 
     /// Starts to bring what the header holds of `cell` into the processor's cache.
+    #[inline]
     pub(super) fn prefetch(&self, cell: u32) {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
-        prefetch(&self.header.cells[cell as usize..][..1]);
-        prefetch(self.partition.bounds(cell));
-        prefetch(&self.sketch.lengths[cell as usize..][..1]);
+        prefetch_line(&self.facts[cell as usize]);
+    }
+
+    /// The same for where its second layer lies.
+    #[inline]
+    pub(super) fn prefetch_offset(&self, cell: u32) {
+        prefetch_line(&self.offsets[cell as usize]);
     }
 
     /// No vector on the way to a residual of `cell` is longer than this.
+    #[inline]
     pub(super) fn reach(&self, cell: u32) -> f64 {
-        let (sketch, cell) = (&self.sketch, cell as usize);
-        self.centre_length
-            + f64::from(sketch.lengths[cell])
-            + f64::from(self.header.cells[cell].outer)
+        let CellFacts { length, stored, .. } = self.facts[cell as usize];
+        self.centre_length + f64::from(length) + f64::from(stored.outer)
     }
 
     /// About the length of [`VectorPart::whole_cell`], from what a scan has at hand anyway.
+    #[inline]
     pub(super) fn cell_bytes(&self, cell: u32) -> u64 {
         (self.places(cell).len() * (coarse_bytes(self.width) + fine_bytes(self.width))) as u64
     }
@@ -430,6 +457,7 @@ impl VectorPart {
         Block { offset, len: stored_bytes(rows) }
     }
 
+    #[inline]
     pub(super) fn coarse_rows<'a>(&self, bytes: &'a [u8]) -> FlatRows<'a> {
         FlatRows { bytes, stride: coarse_bytes(self.width) }
     }

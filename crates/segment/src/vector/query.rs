@@ -15,7 +15,7 @@ use std::sync::Arc;
 use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
 
 use super::candidate::{Estimate, WIDE};
-use super::floats::{add_bytes, combine, distance_to_bytes, product_with_bytes, subtract};
+use super::floats::{Combination, add_bytes, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
 use super::order::RowOrder;
 use super::part::VectorPart;
@@ -24,6 +24,7 @@ use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::{CellId, Request};
 use super::segments::{Segments, VectorScope};
 use super::shortlist::Cuts;
+use super::simd::vectorised;
 use super::surrounding::Move;
 use crate::RowSet;
 use crate::prefetch;
@@ -91,6 +92,7 @@ impl RankableScope<'_> {
         CellId { segment: self.segment, cell }
     }
 
+    #[inline]
     pub fn first_layer(&self, reads: &Reads, cell: u32) -> Result<Layer<'_>> {
         match &self.resident {
             Some(whole) => Ok(whole.of_cell(self.part, cell)),
@@ -124,7 +126,8 @@ impl Pivot {
 }
 
 /// An arm for a cell's signs, and how scores follow from it.
-pub(super) struct Lever {
+pub(super) struct Lever<'a> {
+    pub arm: Combination<'a>,
     pub pivot: Pivot,
     /// The factor of `|r|²` in a score.
     pub of_squared_radius: f64,
@@ -158,6 +161,7 @@ pub(super) struct Visit<'a> {
 }
 
 impl Visit<'_> {
+    #[inline]
     pub fn id(&self) -> CellId {
         self.target.cell_id(self.cell)
     }
@@ -166,14 +170,37 @@ impl Visit<'_> {
         self.target.part.places(self.cell).start
     }
 
+    /// Whether so many of its rows match that they are best read as one stream.
+    pub fn is_dense(&self) -> bool {
+        self.matches > 32
+    }
+
     /// Starts to bring the matching rows of the cell's first `layer` into the processor's cache.
+    #[inline(always)]
     pub fn prefetch(&self, layer: &[u8]) {
-        const MOSTLY_MATCHING_ROWS: u32 = 32;
-        if self.matches > MOSTLY_MATCHING_ROWS {
-            return prefetch(layer);
-        }
         let rows = self.target.part.coarse_rows(layer);
-        self.rows.iter().for_each(|index| prefetch(rows.get(index)));
+        for index in self.rows.iter() {
+            prefetch(rows.get(index));
+        }
+    }
+}
+
+/// A cell, its matching rows, and how many they are.
+type MatchingCell<'a> = (&'a RankableScope<'a>, u32, RowWindow, u32);
+
+vectorised! {
+    fn matching_cells<'a>(targets: &'a [RankableScope<'a>], cells: &[CellId]) -> Vec<MatchingCell<'a>> {
+        let mut matching = Vec::with_capacity(cells.len());
+        for target in targets {
+            let mut window = target.places.windows();
+            for id in CellId::of_segment(cells, target.segment) {
+                // Which cells have a match is too random to branch on.
+                let (rows, before) = (window(target.part.places(id.cell)), matching.len());
+                matching.push((target, id.cell, rows, rows.count()));
+                matching.truncate(before + usize::from(rows.count() > 0));
+            }
+        }
+        matching
     }
 }
 
@@ -249,25 +276,19 @@ impl<'a> SegmentsQuery<'a> {
     /// Those of `cells`, which are in ascending order, that hold a match.
     pub fn visits(&self, cells: &[CellId]) -> Vec<Visit<'_>> {
         const AHEAD: usize = 8;
-        let mut matching = Vec::with_capacity(cells.len());
-        for target in &self.targets {
-            let own = CellId::of_segment(cells, target.segment).iter();
-            let rows =
-                own.map(|id| (target, id.cell, target.places.window(target.part.places(id.cell))));
-            matching.extend(rows.filter(|(.., rows)| rows.count() > 0));
-        }
-        let prefetch =
-            |(target, cell, _): &(&RankableScope, u32, RowWindow)| target.part.prefetch(*cell);
+        let matching = matching_cells(&self.targets, cells);
+        let prefetch = |(target, cell, ..): &MatchingCell| target.part.prefetch(*cell);
         matching.iter().take(AHEAD).for_each(prefetch);
-        let visits = matching.iter().enumerate().map(|(index, &(target, cell, rows))| {
+        let visits = matching.iter().enumerate().map(|(index, cell)| {
             matching.get(index + AHEAD).into_iter().for_each(prefetch);
-            self.visit(target, cell, rows)
+            self.visit(*cell)
         });
         visits.collect()
     }
 
-    fn visit<'b>(&self, target: &'b RankableScope<'b>, cell: u32, rows: RowWindow) -> Visit<'b> {
-        let (pivot, stored) = (self.pivot(target, cell), &target.part.header.cells[cell as usize]);
+    #[inline(always)]
+    fn visit<'b>(&self, (target, cell, rows, matches): MatchingCell<'b>) -> Visit<'b> {
+        let (pivot, stored) = (self.pivot(target, cell), &target.part.facts[cell as usize].stored);
         let outer = f64::from(stored.outer);
         // Vectors that lost their digits, to underflow or beside a far longer centroid, err alike,
         // and have equal codes without being copies.
@@ -281,7 +302,7 @@ impl<'a> SegmentsQuery<'a> {
         let drift = through_product * share + beyond;
         let bound = self.nearest(pivot, stored.outer) - drift;
         let hope = self.hope(pivot, [stored.inner, stored.outer]);
-        let (matches, blur) = (rows.count(), stored.blur(self.width));
+        let blur = stored.blur(self.width);
         Visit {
             target,
             cell,
@@ -299,6 +320,7 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// The score of a row within the `outer` radius whose residual points straight at the query.
+    #[inline]
     pub fn nearest(&self, pivot: Pivot, outer: f32) -> f64 {
         let reach = f64::from(outer) * (1.0 + 10.0 * ROUNDING);
         match self.is_dot {
@@ -308,6 +330,7 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// The score of a row that leans to the query, at the best radius from `inner` to `outer`.
+    #[inline]
     pub fn hope(&self, pivot: Pivot, [inner, outer]: [f32; 2]) -> f64 {
         let pull = self.hoped_cosine * pivot.arm_length;
         let wanted = if self.is_dot { f64::INFINITY } else { pull };
@@ -316,6 +339,7 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// A `hope` as a length.
+    #[inline]
     pub fn key(&self, hope: f64) -> f64 {
         if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
     }
@@ -345,6 +369,7 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// A cell's pivot in single precision, whose base errs only on the low side.
+    #[inline]
     pub fn pivot(&self, target: &RankableScope, cell: u32) -> Pivot {
         let (centroid, step) = target.part.centroid(cell);
         // A sum's rounding grows with the terms in each of its lanes.
@@ -352,8 +377,7 @@ impl<'a> SegmentsQuery<'a> {
         if self.is_dot {
             let product =
                 product_with_bytes(&target.arm, centroid, (self.length as f32).max(1e-35));
-            let doubt =
-                rounding * self.length * f64::from(target.part.sketch.lengths[cell as usize]);
+            let doubt = rounding * self.length * f64::from(target.part.facts[cell as usize].length);
             let base = target.base - product * f64::from(step) - doubt;
             return Pivot { base, arm_length: self.length };
         }
@@ -371,39 +395,34 @@ impl<'a> SegmentsQuery<'a> {
         }
     }
 
-    /// Writes the shortest arm that a cell has, since the signs' errors grow with it.
+    /// The shortest arm that a cell has, since the signs' errors grow with it.
     ///
     /// Under cosine, all rows have one length `l`, so `2 c·r = l² - |c|² - |r|²` is known without the signs. The arm
     /// can then be `q - a c` for any `a`. That gains much for a far query, and nothing for a near one.
-    pub fn shortest_arm(&self, visit: &Visit, arm: &mut [f32]) -> Lever {
+    #[inline(always)]
+    pub fn shortest_arm<'b>(&self, visit: &Visit<'b>) -> Lever<'b> {
         let &Visit { target, cell, pivot, outer, .. } = visit;
+        let (bytes, step) = target.part.centroid(cell);
+        let arm = Combination { values: &target.arm, other: None, bytes, step: -step };
         if self.request.metric == Metric::Cosine
             && !visit.is_certain
             && pivot.arm_length > FAR * SHRINK
         {
-            let own = f64::from(target.part.sketch.norms[cell as usize]).powi(2);
+            let own = f64::from(target.part.facts[cell as usize].norm).powi(2);
             let (squared, room) = (pivot.arm_length.powi(2), SHRINK * SHRINK - own);
             let less = ((squared - room) / (2.0 * own).max(f64::MIN_POSITIVE)).clamp(0.0, 2.0);
             let rounding = 10.0 * ROUNDING * less * SHRINK * SHRINK;
             let shorter = squared - less * (squared - room - less * own);
             let arm_length = (shorter.max(0.0) + rounding).sqrt();
             if (pivot.arm_length - arm_length) * outer > rounding * (self.width as f64).sqrt() {
-                let ((centroid, step), centre) =
-                    (target.part.centroid(cell), &target.part.header.centre);
-                combine(
-                    arm,
-                    &target.arm,
-                    centre,
-                    less as f32,
-                    centroid,
-                    (less - 1.0) as f32 * step,
-                );
+                let other = Some((less as f32, &target.part.header.centre[..]));
+                let arm = Combination { other, step: (less - 1.0) as f32 * step, ..arm };
                 let pivot = Pivot { base: pivot.base + less * room, arm_length };
-                return Lever { pivot, of_squared_radius: 1.0 - less, rounding };
+                return Lever { arm, pivot, of_squared_radius: 1.0 - less, rounding };
             }
         }
-        self.arm(target, cell, arm);
-        Lever { pivot, of_squared_radius: f64::from(!self.is_dot), rounding: 0.0 }
+        let arm = if self.is_dot { Combination { step: 0.0, ..arm } } else { arm };
+        Lever { arm, pivot, of_squared_radius: f64::from(!self.is_dot), rounding: 0.0 }
     }
 
     /// Writes a cell's arm, and returns its pivot in double precision.
@@ -422,11 +441,13 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// The group of the row at `place`, if the search has groups.
+    #[inline]
     pub fn group_at(&self, target: &RankableScope, place: u32) -> Option<u64> {
         self.segments.group_of.map(|group_of| group_of(target.scope, target.order.number_at(place)))
     }
 
     /// The factor of `arm·r` in a score.
+    #[inline]
     pub fn leverage(&self) -> f64 {
         if self.is_dot { 1.0 } else { 2.0 }
     }
@@ -438,6 +459,7 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// The least score of a row whose code gives `score` and is up to `error` off along the arm.
+    #[inline]
     pub fn floor(&self, pivot: Pivot, score: f64, error: f64) -> f64 {
         let by_arm = score - self.leverage() * pivot.arm_length * error;
         if self.is_dot || score <= 0.0 {
@@ -478,6 +500,7 @@ impl<'a> SegmentsQuery<'a> {
 
     /// What the query's own error and rounding do to a `score` in a cell of this `reach`: the most
     /// that they move it through an inner product, and the most beyond that.
+    #[inline]
     fn drift(&self, reach: f64, is_certain: bool, score: f64) -> (f64, f64) {
         let rounding = if is_certain { ROUNDING } else { ROUNDING * USUAL_ROUNDING };
         let reach = reach + UNDERFLOW;
@@ -490,6 +513,7 @@ impl<'a> SegmentsQuery<'a> {
     }
 
     /// A score in the API's units. The factor is a power of two, so nothing is rounded.
+    #[inline]
     pub fn published(&self, score: f64) -> f64 {
         let halved = if self.request.metric == Metric::Cosine { 0.5 } else { 1.0 };
         score * halved / (SHRINK * SHRINK)

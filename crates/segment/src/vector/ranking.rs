@@ -280,7 +280,7 @@ fn add_keys(
     for (index, &(MatchingCells { target, lifts, .. }, at, cell, own)) in cells.iter().enumerate() {
         let floor = floors.of_keys[own];
         cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
-        let (pivot, stored) = (query.pivot(target, cell), &target.part.header.cells[cell as usize]);
+        let (pivot, stored) = (query.pivot(target, cell), &target.part.facts[cell as usize].stored);
         if !query.is_dot && pivot.arm_length < stored.blur(query.width) {
             best.blurred.push(target.cell_id(cell));
             continue;

@@ -55,6 +55,7 @@ impl FirstLayer {
         Some(whole)
     }
 
+    #[inline]
     pub(super) fn of_cell(&self, part: &VectorPart, cell: u32) -> Layer<'_> {
         let (places, stride) = (part.places(cell), coarse_bytes(part.width));
         Layer::Resident(&self.bytes[places.start as usize * stride..places.end as usize * stride])
@@ -77,6 +78,7 @@ pub(super) enum Layer<'a> {
 impl Deref for Layer<'_> {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         match self {
             Self::Resident(bytes) => bytes,

@@ -2,12 +2,14 @@
 
 use std::cmp::Ordering;
 
+use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Metric;
 use super::candidate::Candidate;
 use super::glance::Glimpse;
+use super::packed;
 use super::part::Approximate;
 use super::ranking::{Effort, KeyedCell};
 use super::surrounding::Surrounding;
@@ -30,7 +32,8 @@ pub struct Request {
 }
 
 /// Names a cell within one version of an index.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, Pod, Zeroable)]
+#[repr(C)]
 pub struct CellId {
     /// The segment's index in the version.
     pub segment: u32,
@@ -85,6 +88,7 @@ pub enum ScanRound {
     /// The best rows of some cells.
     Scan {
         /// In ascending order.
+        #[serde(with = "packed")]
         cells: Vec<CellId>,
         /// Rows whose signs show them to score above this may be left out.
         bar: f64,
@@ -131,7 +135,7 @@ impl ScanRound {
     pub fn for_segments(&self, segments: &[u32]) -> Self {
         let segments = segments.iter().sorted_unstable();
         let own = |cells| {
-            segments.clone().flat_map(|&it| CellId::of_segment(cells, it)).copied().collect()
+            segments.clone().map(|&it| CellId::of_segment(cells, it)).collect_vec().concat()
         };
         match *self {
             Self::Scan { ref cells, bar, ref again, earlier_bar, glances, is_close, late_key } => {
@@ -165,6 +169,7 @@ pub struct RoundFindings {
     /// The segments whose cells were ranked and not scanned.
     pub open: Open,
     /// What each cell of a [`ScanRound::Scan`] held, unless its radius ruled it out.
+    #[serde(with = "packed")]
     pub yields: Vec<Yield>,
     /// The best rows of a glance.
     pub glimpses: Vec<Glimpse>,
@@ -195,7 +200,8 @@ pub struct Open {
 }
 
 /// What a scanned cell held.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C, packed(4))]
 pub struct Yield {
     /// The cell.
     pub cell: CellId,

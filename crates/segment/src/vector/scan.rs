@@ -166,7 +166,9 @@ impl<'a> CellScan<'a> {
             while rows_ahead < visit.matches + ROWS_AHEAD
                 && let Some((next, layer, _)) = ahead.next()
             {
-                next.prefetch(layer);
+                if !next.is_dense() {
+                    next.prefetch(layer);
+                }
                 rows_ahead += next.matches;
             }
             rows_ahead -= visit.matches;
@@ -174,10 +176,12 @@ impl<'a> CellScan<'a> {
             let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
             let done =
                 self.again.0.binary_search(&cell).map_or(f64::NEG_INFINITY, |_| self.again.1);
+            let next = cells.get(at + 1).filter(|it| it.0.is_dense()).map_or(&[][..], |it| &it.1);
             let ([best, floor], noise) =
-                self.signs.scan(query, visit, layer, reach, |index, score, floor| {
+                self.signs.scan(query, visit, [layer, next], reach, |index, score, floor| {
                     let group = query.group_at(visit.target, visit.first_place() + index);
                     if done < floor && floor <= self.cuts.for_group(group).min(self.bar) {
+                        visit.target.part.prefetch_offset(visit.cell);
                         survivors.push(Survivor { floor, cell: at as u32, index, group });
                     }
                     if score <= self.last_glimpse {

@@ -4,9 +4,10 @@ use std::f64::consts::SQRT_2;
 
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::Coarse;
-use super::floats::quantise;
+use super::floats::quantise_combination;
 use super::query::{Lever, ROUNDING, SegmentsQuery, Visit};
 use super::simd::{FlatRows, masked_sums, vectorised};
+use crate::prefetch;
 
 /// A row's floor lies this many deviations of its signs' error below its estimate.
 const SIGN_DEVIATIONS: f64 = 2.3;
@@ -19,6 +20,8 @@ pub(super) const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
 const SIGN_ERROR: f32 = 0.755;
 /// Single precision moves a gain by less than this.
 const SLACK: f32 = 1e-5;
+/// After so many rows, as many of the next cell are asked of the memory. A longer burst would make the core wait.
+const ROWS_AT_ONCE: usize = 32;
 
 /// Room to work in, with one value for each matching row.
 pub(super) struct SignsScratch {
@@ -52,24 +55,31 @@ impl SignsScratch {
     /// Shows `survive` the index, the estimate and the floor of each matching row whose floor may be
     /// within `cut`. Returns the best estimate of all, and a score that no floor is below. Then comes the
     /// [noise](super::Yield::noise) of that estimate.
+    /// Meanwhile the bytes that come `next` are brought into the processor's cache.
+    #[inline(always)]
     pub fn scan(
         &mut self,
         query: &SegmentsQuery,
         visit: &Visit,
-        layer: &[u8],
+        [layer, mut next]: [&[u8]; 2],
         cut: f64,
         mut survive: impl FnMut(u32, f64, f64),
     ) -> ([f64; 2], f32) {
         let &Visit { target, cell, outer, drift, bound, .. } = visit;
         let rows = target.part.coarse_rows(layer);
-        let Lever { pivot, of_squared_radius, rounding } = query.shortest_arm(visit, &mut self.arm);
-        let arm = quantise(&self.arm, &mut self.arm_bytes);
+        let Lever { arm, pivot, of_squared_radius, rounding } = query.shortest_arm(visit);
+        let (step, arm_sum) = quantise_combination(arm, &mut self.arm, &mut self.arm_bytes);
         let count = self.pick(visit, rows);
         let (picks, sums) = (&self.picks[..count], &mut self.sums[..count]);
         let (gains, errors) = (&mut self.gains[..count], &mut self.errors[..count]);
-        masked_sums(&self.arm_bytes, rows, picks, sums);
+        for (picks, sums) in picks.chunks(ROWS_AT_ONCE).zip(sums.chunks_mut(ROWS_AT_ONCE)) {
+            let burst = next.len().min(ROWS_AT_ONCE * rows.stride);
+            prefetch(next.split_off(..burst).unwrap_or_default());
+            masked_sums(&self.arm_bytes, rows, picks, sums);
+        }
+        prefetch(next);
 
-        let (width, step, leverage) = (query.width as f64, f64::from(arm.step), query.leverage());
+        let (width, step, leverage) = (query.width as f64, f64::from(step), query.leverage());
         let unit = outer.max(1e-35);
         let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
         let is_spanning = outer * SQRT_2 > f64::from(target.part.typical_length);
@@ -91,7 +101,7 @@ impl SignsScratch {
             of_squared_radius: (of_squared_radius * unit / lever) as f32,
             of_product: (leverage * step / lever) as f32,
             of_error: (reach / lever) as f32,
-            arm_sum: arm.sum,
+            arm_sum,
         };
         let [best, lowest] = estimate(terms, sums, gains, errors);
         let bar = ((cut + drift - base) / (lever * unit)) as f32 + SLACK;
@@ -111,14 +121,15 @@ impl SignsScratch {
         // The best of many draws varies less than one does.
         let draws = terms.width * (1.0 + 0.6 * count.max(1).ilog2() as f32);
         let noise =
-            exposed * SIGN_ERROR * target.part.header.cells[cell as usize].typical / draws.sqrt();
+            exposed * SIGN_ERROR * target.part.facts[cell as usize].stored.typical / draws.sqrt();
         ([pivot.base + f64::from(best) * lever * unit, floor.max(bound)], noise)
     }
 
     /// Lists the matching rows with their factors, and tells how many they are.
+    #[inline(always)]
     fn pick(&mut self, visit: &Visit, rows: FlatRows) -> usize {
-        let all = rows.bytes.chunks_exact(rows.stride);
-        if all.len() == visit.matches as usize {
+        if rows.bytes.len() == visit.matches as usize * rows.stride {
+            let all = rows.bytes.chunks_exact(rows.stride);
             self.picks.iter_mut().zip(0..visit.matches).for_each(|(pick, index)| *pick = index);
             for (row, gain, error) in itertools::izip!(all, &mut self.gains, &mut self.errors) {
                 Coarse { radius: *gain, scale: *error } = Coarse::of(row);

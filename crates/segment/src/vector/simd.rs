@@ -233,54 +233,74 @@ mod x86 {
     #[target_feature(enable = "avx2")]
     pub fn masked_sums_avx2(query: &[i8], rows: FlatRows, picks: &[u32], sums: &mut [i32]) {
         check(rows, picks, query.len() / 8);
-        // Each of a register's eight lanes gets a copy of 32 bits, and tests one bit of their four bytes.
-        let bit_of_lane = cast(std::array::from_fn::<u8, 32, _>(|byte| 1 << (byte / 4)));
-        let (query, ones) = (query.as_chunks::<32>().0, _mm256_set1_epi8(1));
+        let query = query.as_chunks::<64>().0;
         for (picks, sums) in picks.chunks(TOGETHER).zip(sums.chunks_mut(TOGETHER)) {
-            let (starts, mut totals, mut step) = (group(rows, picks), _mm256_setzero_si256(), 0);
-            // Four sums of this many steps cannot overflow 16 bits.
-            for steps in query.chunks(32) {
-                let mut pairs = [_mm256_setzero_si256(); TOGETHER];
-                for &values in steps {
-                    let values = by_bit(values);
-                    for (pairs, start) in pairs.iter_mut().zip(starts) {
-                        // SAFETY: `check` showed that each picked row has a word for each step.
-                        let word = cast(unsafe { *start.cast::<[u8; 4]>().wrapping_add(step) });
-                        let bits = _mm256_and_si256(_mm256_set1_epi32(word), bit_of_lane);
-                        let masked = _mm256_maddubs_epi16(_mm256_min_epu8(bits, ones), values);
-                        *pairs = _mm256_add_epi16(*pairs, masked);
-                    }
-                    step += 1;
+            let starts @ [a, b, c, d, ..] = group(rows, picks);
+            // SAFETY: `check` showed that each picked row has a word for each step.
+            match picks.len() {
+                ..=4 => store(add_lanes_avx2(unsafe { lane_sums(query, [a, b, c, d]) }), sums),
+                _ => {
+                    let [a, b, c, d, e, f, g, h] = unsafe { lane_sums(query, starts) };
+                    let halves = [add_lanes_avx2([a, b, c, d]), add_lanes_avx2([e, f, g, h])];
+                    store::<TOGETHER>(cast(halves), sums);
                 }
-                totals = _mm256_add_epi32(totals, add_pairs(pairs));
             }
-            store::<TOGETHER>(cast(totals), sums);
         }
     }
 
-    /// Puts the values of four bytes' first bits first, then those of their second bits, and so on.
+    /// For each row, a register whose lanes add up to its masked sum.
+    ///
+    /// Each quarter of a register gets a copy of 64 signs, and keeps one bit of each half of their bytes. That bit
+    /// stays where it is, so a quarter's sums are 1, 2, 4 or 8 times too great until the end.
+    ///
+    /// # Safety
+    /// Each of `starts` has a bit for each value of the `query`.
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn by_bit(values: [i8; 32]) -> __m256i {
-        let halves = _mm256_permutevar8x32_epi32(cast(values), cast([0, 2, 4, 6, 1, 3, 5, 7]));
-        let places = std::array::from_fn::<u8, 32, _>(|at| (at % 4 * 4 + at / 4 % 4) as u8);
-        _mm256_shuffle_epi8(halves, cast(places))
+    unsafe fn lane_sums<const ROWS: usize>(
+        query: &[[i8; 64]],
+        starts: [*const u8; ROWS],
+    ) -> [__m256i; ROWS] {
+        let bit_of_quarter = cast(std::array::from_fn::<u8, 32, _>(|byte| 1 << (byte / 8)));
+        let (mut totals, mut step) = ([_mm256_setzero_si256(); ROWS], 0usize);
+        // So many steps cannot overflow 16 bits.
+        for steps in query.chunks(8) {
+            let mut pairs = [_mm256_setzero_si256(); ROWS];
+            for &values in steps {
+                let [low, high] = by_bit(values);
+                for (pairs, start) in pairs.iter_mut().zip(starts) {
+                    // SAFETY: the caller's promise.
+                    let word = cast(unsafe { *start.cast::<[u8; 8]>().wrapping_add(step) });
+                    let word = _mm256_set1_epi64x(word);
+                    let sum = |word, values| {
+                        _mm256_maddubs_epi16(_mm256_and_si256(word, bit_of_quarter), values)
+                    };
+                    let both =
+                        _mm256_add_epi16(sum(word, low), sum(_mm256_srli_epi64::<4>(word), high));
+                    *pairs = _mm256_add_epi16(*pairs, both);
+                }
+                step = step.wrapping_add(1);
+            }
+            for (total, pairs) in totals.iter_mut().zip(pairs) {
+                *total = _mm256_add_epi32(*total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+            }
+        }
+        for total in &mut totals {
+            *total = _mm256_srav_epi32(*total, cast([0, 0, 1, 1, 2, 2, 3, 3]));
+        }
+        totals
     }
 
-    /// The sum of each register's numbers of 16 bits, any four of which add up within those.
+    /// Puts the values of eight bytes' first bits first, then those of their second bits, and so on.
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn add_pairs([a, b, c, d, e, f, g, h]: [__m256i; TOGETHER]) -> __m256i {
-        let two = |a, b| _mm256_add_epi16(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
-        let four = |a, b| {
-            let sums = _mm256_add_epi16(_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
-            _mm256_madd_epi16(sums, _mm256_set1_epi16(1))
-        };
-        let (low, high) = (four(two(a, b), two(c, d)), four(two(e, f), two(g, h)));
-        _mm256_add_epi32(
-            _mm256_permute2x128_si256::<0x20>(low, high),
-            _mm256_permute2x128_si256::<0x31>(low, high),
-        )
+    fn by_bit(values: [i8; 64]) -> [__m256i; 2] {
+        let [a, b, c, d]: [__m128i; 4] = cast(values);
+        let in_pairs = cast(std::array::from_fn::<u8, 32, _>(|at| (at % 2 * 8 + at / 2 % 8) as u8));
+        let even = _mm256_shuffle_epi8(_mm256_set_m128i(c, a), in_pairs);
+        let odd = _mm256_shuffle_epi8(_mm256_set_m128i(d, b), in_pairs);
+        let joined = |fours| _mm256_permutevar8x32_epi32(fours, cast([0, 4, 1, 5, 2, 6, 3, 7]));
+        [joined(_mm256_unpacklo_epi16(even, odd)), joined(_mm256_unpackhi_epi16(even, odd))]
     }
 
     /// No value may be -128, whose negation wraps.

@@ -141,7 +141,7 @@ impl<'a> Sweeper<'a> {
         let possible = izip!(0.., queries, visits).filter(|it| it.2.bound <= cut);
         for (at, query, visit) in possible.sorted_unstable_by(|a, b| a.2.hope.total_cmp(&b.2.hope))
         {
-            signs.scan(query, visit, &layer, cut, |index, _, floor| {
+            signs.scan(query, visit, [&layer, &[]], cut, |index, _, floor| {
                 survivors.extend((floor <= cut).then_some((at, index, floor)));
             });
         }
