@@ -36,7 +36,7 @@ So going without tags costs refusals, which a few minutes of grace prevent, whil
 
 ## The design
 
-The consent is part of the index's binding (`crates/version/src/stored/consent.rs`). A `Catalog` refuses every commit unless it was given a permit, and checks that against the table of each try.
+The consent is part of the index's binding (`crates/version/src/stored/consent.rs`). A `Catalog` refuses every commit unless it was given a permit, and checks that against [the very state that each try changes](bugs/L300-a-commit-lands-on-an-old-trinos-snapshot.md).
 The program makes permits in two places: from a consent, and for the one commit that `index commits off` or `--remove-guard` orders. So new code that forgets to ask cannot commit.
 
 - **It holds for the bound name and addresses.** It follows a rename that the indexers record, or every rename would end the pins and block `alter`. Its part on deleted metadata files does not, since a copy may pass for the renamed table.

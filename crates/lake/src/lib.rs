@@ -20,9 +20,9 @@ mod table;
 
 pub use backend::{
     Backend, CatalogConfig, HOLD_LOCK, Instance, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS,
-    Replan, UNLOCK_PATIENCE, hold_lock, run_statements, verify_pinned_certificate,
+    Review, UNLOCK_PATIENCE, hold_lock, run_statements, verify_pinned_certificate,
 };
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Replan};
 pub use lakepin_storage::settings::is_ignored_in_tables;
 pub use lakepin_storage::{
     Confines, Error, FileLook, Habits, LoadedTable, Properties, Readers, ReadingPolicy, Result,

@@ -3,7 +3,7 @@
 use iceberg::spec::SnapshotRetention;
 use iceberg::{TableRequirement, TableUpdate};
 use itertools::Itertools;
-use lakepin_lake::{Catalog, Properties, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
 
 use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::order_of;
@@ -110,4 +110,10 @@ pub(crate) fn endless_tag(name: &str, snapshot_id: i64, mark: TagMark) -> TableU
 pub(crate) fn unmoved(table: &Table, name: &str) -> TableRequirement {
     let snapshot_id = table.refs.get(name).map(|found| found.snapshot_id);
     TableRequirement::RefSnapshotIdMatch { r#ref: name.to_owned(), snapshot_id }
+}
+
+pub(crate) async fn reloaded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
+    let now = catalog.load(&table.name).await?;
+    let is_same = now.metadata.uuid() == table.metadata.uuid();
+    is_same.then_some(now).ok_or_else(|| LakeError::NoSuchTable(table.name.clone()))
 }

@@ -17,6 +17,7 @@ use lakepin_lake::{Catalog, Error as LakeError, FileLook, Instance, Table};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::commits::reloaded;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::metadata::lag::{SeenTable, is_older};
@@ -261,7 +262,8 @@ fn silence(Table { name, .. }: &Table) -> Error {
 }
 
 async fn prove(catalog: &Catalog, table: &Table, proof: ObjectId) -> lakepin_lake::Result<()> {
-    if shows(&catalog.load(&table.name).await?, proof) {
+    let table = &reloaded(catalog, table).await?;
+    if shows(table, proof) {
         return Ok(());
     }
     let updates = [(PROOF.to_owned(), proof.to_string())].into();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadata, TableMetadataBuilder};
@@ -11,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
-use super::{LoadedTable, Replan};
+use super::{LoadedTable, Review};
 use crate::metadata::{Refs, parse, property_is};
 use crate::{Error, Properties, Result, Storage, TableName};
 
@@ -27,12 +28,13 @@ pub(super) async fn stage(
     base: &LoadedTable,
     requirements: &[TableRequirement],
     updates: &[TableUpdate],
-    replan: Option<&Replan>,
+    review: Option<&Review>,
 ) -> Result<Staged> {
     let (metadata, refs) = parse(&base.location, &base.json)?;
     check(&metadata, &refs, requirements)?;
-    let replanned = replan.map(|replan| replan(&metadata, updates));
-    let updates = replanned.as_deref().unwrap_or(updates);
+    let metadata = Arc::new(metadata);
+    let reviewed = review.map(|review| review(metadata.clone(), refs, updates)).transpose()?;
+    let updates = reviewed.as_deref().unwrap_or(updates);
     let next = match annotated(base, &metadata, updates) {
         Ok(Some(next)) => Ok(next),
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),

@@ -22,12 +22,14 @@ use sqlx::{Postgres, Sqlite};
 
 pub use self::config::CatalogConfig;
 pub use self::hive::OwnLocks;
+pub(crate) use self::pointer::COMMIT_TRIES;
 use self::pointer::PointerCatalog;
 pub use self::pointer::UNLOCK_PATIENCE;
 use self::sql::Sql;
 pub use self::sql::{
     HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements, verify_pinned_certificate,
 };
+use crate::metadata::Refs;
 use crate::{Error, LoadedTable, Result, Risk, Table, TableName};
 
 /// The longest that any call about one table takes. Its single steps have shorter limits.
@@ -53,8 +55,9 @@ pub struct ListedTable {
     pub location: Option<String>,
 }
 
-/// Fits a commit's updates to the very state of the table that they are about to change.
-pub type Replan = Arc<dyn Fn(&TableMetadata, &[TableUpdate]) -> Vec<TableUpdate> + Send + Sync>;
+/// Judges the very state of a table that a commit is about to change, and fits the updates to it.
+pub type Review =
+    Arc<dyn Fn(Arc<TableMetadata>, Refs, &[TableUpdate]) -> Result<Vec<TableUpdate>> + Send + Sync>;
 
 /// One kind of catalog.
 #[async_trait]
@@ -113,14 +116,14 @@ pub trait Backend: Send + Sync {
         updates: &[TableUpdate],
     ) -> Result<LoadedTable>;
 
-    /// As [`Self::commit`], but with the updates that `replan` makes of them, unless a server applies them.
-    async fn commit_replanned(
+    /// As [`Self::commit`], but each try has to pass `review` first, unless a server applies the updates.
+    async fn commit_reviewed(
         &self,
         name: &TableName,
         known: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-        _replan: Option<Replan>,
+        _review: Option<Review>,
     ) -> Result<LoadedTable> {
         self.commit(name, known, requirements, updates).await
     }

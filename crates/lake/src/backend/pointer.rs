@@ -15,11 +15,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::metadata_file::{self, Staged};
-use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, Replan};
+use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, Review};
 use crate::{Error, Instance, Properties, Result, Risk, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
-const COMMIT_TRIES: usize = 8;
+pub(crate) const COMMIT_TRIES: usize = 8;
 /// Without a lock it starts over only within this time, so that its caller hears of the lost races.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long we may hold a table's row. Writers on SQLite fail after 5 s.
@@ -150,7 +150,7 @@ struct Commit {
     known: Option<LoadedTable>,
     requirements: Vec<TableRequirement>,
     updates: Vec<TableUpdate>,
-    replan: Option<Replan>,
+    review: Option<Review>,
     lock: Option<i64>,
     /// The file of the last swap, if the catalog was sent that and said that it had lost a race.
     refused: Option<String>,
@@ -265,8 +265,8 @@ impl<P: Pointers> PointerCatalog<P> {
         if commit.refused.take().is_some_and(|file| metadata_file::has_had(&base, &file)) {
             return Ok((base, None));
         }
-        let Commit { requirements, updates, replan, .. } = &*commit;
-        let staged = metadata_file::stage(&base, requirements, updates, replan.as_ref()).await?;
+        let Commit { requirements, updates, review, .. } = &*commit;
+        let staged = metadata_file::stage(&base, requirements, updates, review.as_ref()).await?;
         Ok((base, Some(staged)))
     }
 
@@ -351,16 +351,16 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<LoadedTable> {
-        self.commit_replanned(name, known, requirements, updates, None).await
+        self.commit_reviewed(name, known, requirements, updates, None).await
     }
 
-    async fn commit_replanned(
+    async fn commit_reviewed(
         &self,
         name: &TableName,
         known: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-        replan: Option<Replan>,
+        review: Option<Review>,
     ) -> Result<LoadedTable> {
         let catalog = Self {
             pointers: self.pointers.clone(),
@@ -375,7 +375,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
             known,
             requirements: requirements.to_vec(),
             updates: updates.to_vec(),
-            replan,
+            review,
             lock: None,
             refused: None,
             unsent: Vec::new(),

@@ -1,21 +1,21 @@
 //! Finds, loads and commits to tables, whatever kind of catalog holds them.
 
+mod committing;
 mod spellings;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use iceberg::TableCreation;
 use lakepin_storage::{Allowed, TableStorages};
 use tokio::time::Instant;
 
-use crate::backend::{self, Backend, CatalogConfig, Instance, Replan, limited, listing};
+use self::committing::Permit;
+pub use self::committing::Replan;
+use crate::backend::{self, Backend, CatalogConfig, Instance, limited, listing};
 use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
 use crate::{Error, Result, Table, TableName};
-
-/// Says why a table may get no commit, if it may not.
-type Permit = Arc<dyn Fn(&Table) -> Option<String> + Send + Sync>;
 
 /// A connection to a catalog. It is cheap to clone, and every request has a time limit. It makes no commit
 /// unless it is [permitted](Self::permitting) to.
@@ -27,7 +27,8 @@ pub struct Catalog {
     fingerprint: Arc<str>,
     is_command: bool,
     replan: Option<Replan>,
-    permit: Permit,
+    /// A writer needs none.
+    permit: Option<Permit>,
 }
 
 impl Catalog {
@@ -63,7 +64,7 @@ impl Catalog {
             fingerprint: Arc::default(),
             is_command: false,
             replan: None,
-            permit: Arc::new(|_| Some("nobody has consented to commits".into())),
+            permit: Some(Arc::new(|_| Some("nobody has consented to commits".into()))),
         }
     }
 
@@ -77,12 +78,12 @@ impl Catalog {
         &self,
         objection: impl Fn(&Table) -> Option<String> + Send + Sync + 'static,
     ) -> Self {
-        Self { permit: Arc::new(objection), ..self.clone() }
+        Self { permit: Some(Arc::new(objection)), ..self.clone() }
     }
 
     /// This catalog, for a program that writes the tables itself, and so needs nobody's consent.
     pub fn for_writer(&self) -> Self {
-        self.permitting(|_| None)
+        Self { permit: None, ..self.clone() }
     }
 
     /// This catalog, with `replan` applied to each try of a commit if it [has races](Self::has_races).
@@ -272,33 +273,6 @@ impl Catalog {
             }
         }
         Err(Error::NoSuchTable(name.clone()))
-    }
-
-    /// Applies `updates` to the table as it is now, provided that it is still the same table and
-    /// meets `requirements`. Fails with [`Error::Conflict`] if not, with [`Error::Denied`] if it is not
-    /// [permitted](Self::permitting), has a [risk](Table::risk_of_commits) or is refused by the catalog, and
-    /// with [`Error::CommitUnknown`] if there is no telling.
-    pub async fn commit(
-        &self,
-        table: &Table,
-        mut requirements: Vec<TableRequirement>,
-        updates: Vec<TableUpdate>,
-    ) -> Result<Table> {
-        let risk = || table.risk_of_commits.map(|risk| risk.to_string());
-        if let Some(objection) = (self.permit)(table).or_else(risk) {
-            return Err(Error::Denied(objection));
-        }
-        requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
-        let name = &table.name;
-        let (known, replan) = (self.loader.known(name), self.replan.clone());
-        let commit =
-            self.loader.backend.commit_replanned(name, known, &requirements, &updates, replan);
-        // A command that gave up would exit, and so stop renewing a lock that it may hold.
-        let loaded = match self.is_command {
-            true => commit.await,
-            false => limited(commit, Error::CommitUnknown).await,
-        };
-        self.discovery.remember(name, loaded?).await
     }
 
     /// `table`, or another state of it, such that no writer can still overwrite the commits that it shows.

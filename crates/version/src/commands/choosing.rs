@@ -4,9 +4,10 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
 use crate::commands::rights::require_right;
 use crate::commands::stamping::{
-    Parting, attach, has_traces, ordered, prepare, reloaded, remove_last_guard, strip,
+    Parting, attach, has_traces, ordered, prepare, remove_last_guard, strip,
 };
 use crate::commands::withdrawing::withdraw_from_dropped;
+use crate::commits::reloaded;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, load_as_listed};

@@ -10,8 +10,9 @@ use tokio::time::{Instant, sleep};
 use crate::commands::deciding::require_decision;
 use crate::commands::purging::purge_all;
 use crate::commands::stamping::{
-    Parting, consenting, has_traces, ordered, reloaded, remove_last_guard, stamp_stays, strip,
+    Parting, consenting, has_traces, ordered, remove_last_guard, stamp_stays, strip,
 };
+use crate::commits::reloaded;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};

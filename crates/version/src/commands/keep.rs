@@ -8,8 +8,8 @@ use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
 use crate::commands::choosing::finish_choice;
-use crate::commands::stamping::{consenting, is_worth_another_try, reloaded};
-use crate::commits::{endless_tag, last_pair, unmoved, upgrades};
+use crate::commands::stamping::{consenting, is_worth_another_try};
+use crate::commits::{endless_tag, last_pair, reloaded, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
@@ -402,12 +402,12 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Tabl
         {
             updates.extend(last_pair(post));
         }
-        match catalog.commit(table, requirements, updates).await {
+        match catalog.commit(&now, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return Ok(outcome?),
         }
         // The commit may have landed, although its reply did not say so.
-        now = catalog.settled(&catalog.load(&table.name).await?).await?;
+        now = catalog.settled(&reloaded(catalog, table).await?).await?;
         if !now.refs.contains_key(name) {
             return Ok(now);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
-use crate::commits::{commit_guarded, erase, last_pair, retire, retire_guard, unmoved};
+use crate::commits::{commit_guarded, erase, last_pair, reloaded, retire, retire_guard, unmoved};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
@@ -273,10 +273,4 @@ pub(crate) async fn remove_last_guard(catalog: &Catalog, table: &Table) -> Resul
 async fn base_of_try(catalog: &Catalog, table: &Table, tries: u32) -> lakepin_lake::Result<Table> {
     let now = reloaded(catalog, table).await?;
     if tries > 1 { catalog.settled(&now).await } else { Ok(now) }
-}
-
-pub(crate) async fn reloaded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
-    let now = catalog.load(&table.name).await?;
-    let is_same = now.metadata.uuid() == table.metadata.uuid();
-    is_same.then_some(now).ok_or_else(|| LakeError::NoSuchTable(table.name.clone()))
 }

@@ -1,0 +1,107 @@
+//! The one way to a commit, on which the permit judges the very state of the table that is changed.
+
+use std::sync::Arc;
+
+use iceberg::spec::{MAIN_BRANCH, TableMetadata};
+use iceberg::{TableRequirement, TableUpdate};
+
+use super::Catalog;
+use crate::backend::{COMMIT_TRIES, Review, limited};
+use crate::{Error, Result, Table};
+
+/// Says why a table may get no commit, if it may not.
+pub(super) type Permit = Arc<dyn Fn(&Table) -> Option<String> + Send + Sync>;
+
+/// Fits a commit's updates to the very state of the table that they are about to change.
+pub type Replan = Arc<dyn Fn(&TableMetadata, &[TableUpdate]) -> Vec<TableUpdate> + Send + Sync>;
+
+impl Catalog {
+    /// Applies `updates` to the table as it is now, provided that it is still the same table and
+    /// meets `requirements`. Fails with [`Error::Conflict`] if not, with [`Error::Denied`] if it is not
+    /// [permitted](Self::permitting), has a [risk](Table::risk_of_commits) or is refused by the catalog, and
+    /// with [`Error::CommitUnknown`] if there is no telling.
+    ///
+    /// It is a conflict too if the table has changed so that the commit is no longer permitted.
+    pub async fn commit(
+        &self,
+        table: &Table,
+        mut requirements: Vec<TableRequirement>,
+        updates: Vec<TableUpdate>,
+    ) -> Result<Table> {
+        if let Some(objection) = self.objection_to(table) {
+            return Err(Error::Denied(objection));
+        }
+        requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
+        match self.has_races() || self.permit.is_none() {
+            true => self.send(table, &requirements, &updates).await,
+            false => self.send_on_a_judged_head(table, &requirements, &updates).await,
+        }
+    }
+
+    /// A server applies the updates to a state that we never see, and can only be told which head that has.
+    async fn send_on_a_judged_head(
+        &self,
+        table: &Table,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Table> {
+        let mut judged = table.clone();
+        for _ in 0..COMMIT_TRIES {
+            let head = judged.metadata.current_snapshot_id();
+            let unmoved = TableRequirement::RefSnapshotIdMatch {
+                r#ref: MAIN_BRANCH.into(),
+                snapshot_id: head,
+            };
+            let conflict =
+                match self.send(&judged, &[requirements, &[unmoved]].concat(), updates).await {
+                    Err(conflict @ Error::Conflict(_)) => conflict,
+                    outcome => return outcome,
+                };
+            match self.discovery.load(&table.name).await {
+                Ok(now) if now.metadata.current_snapshot_id() != head => judged = now,
+                _ => return Err(conflict),
+            }
+            self.require_permit_still(&judged)?;
+        }
+        Err(Error::Conflict("other commits kept getting in first".into()))
+    }
+
+    async fn send(
+        &self,
+        table: &Table,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Table> {
+        let (name, review) = (&table.name, Some(self.review_of(table.clone())));
+        let known = self.loader.known(name);
+        let commit =
+            self.loader.backend.commit_reviewed(name, known, requirements, updates, review);
+        // A command that gave up would exit, and so stop renewing a lock that it may hold.
+        let loaded = match self.is_command {
+            true => commit.await,
+            false => limited(commit, Error::CommitUnknown).await,
+        };
+        self.discovery.remember(name, loaded?).await
+    }
+
+    fn review_of(&self, table: Table) -> Review {
+        let catalog = self.clone();
+        Arc::new(move |metadata, refs, updates| {
+            let now = Table { metadata, refs: Arc::new(refs), ..table.clone() };
+            catalog.require_permit_still(&now)?;
+            let replanned = catalog.replan.as_ref().map(|replan| replan(&now.metadata, updates));
+            Ok(replanned.unwrap_or_else(|| updates.to_vec()))
+        })
+    }
+
+    fn objection_to(&self, table: &Table) -> Option<String> {
+        let objection = self.permit.as_ref().and_then(|permit| permit(table));
+        objection.or_else(|| table.risk_of_commits.map(|risk| risk.to_string()))
+    }
+
+    /// This is no denial, since the catalog has refused nothing. The caller reads the table again, and
+    /// then sees the objection itself.
+    fn require_permit_still(&self, now: &Table) -> Result<()> {
+        self.objection_to(now).map_or(Ok(()), |objection| Err(Error::Conflict(objection)))
+    }
+}
