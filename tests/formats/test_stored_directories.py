@@ -123,6 +123,28 @@ def test_an_alter_that_overtakes_the_upgrade_does_its_work_once(tmp_path):
         assert jobs().count("unshare") == 1
 
 
+def test_an_alter_that_outlasts_the_packing_of_page_maps_does_its_work_once(tmp_path):
+    """B301. The slow reads make it take a second round, by which time the maps are packed."""
+    archive = Path(__file__).parent / "directories" / "format-4.tar.gz"
+    with Lake(tmp_path) as lake:
+        restore(lake, archive)
+        service = serve(lake, archive)
+        slow = {"fault": "stall", "stall_ms": 1000, "client": "indexer", "key": "parquet$"}
+        lake.store("faults", [slow])
+        lake.lakepin("index", "bind", TABLE)
+        lake.lakepin("index", "alter", TABLE, "--add-filter=video_uri")
+        log = "lakepin_indexer::work::exchange=debug"
+        service.start_indexer(0, LAKEPIN_LOG=log, AWS_ACCESS_KEY_ID="indexer")
+
+        def done(job):
+            return (service.folder / "indexer-0.log").read_text().count(f'job="{job}"')
+
+        eventually(lambda: done("supplement a segment") >= SEGMENTS)
+        lake.store("faults", [])
+        lake.lakepin("index", "alter", TABLE, "--add-filter=video_uri", "--wait")
+        assert done("supplement a segment") == done("pack") == SEGMENTS
+
+
 def write_archive(path):
     with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
         service = Service(lake, nodes=1)

@@ -91,14 +91,17 @@ struct Alteration<'a> {
 }
 
 impl Alteration<'_> {
-    /// Whether the served version is of format 4, and is about to give each segment a list of files. That
-    /// would void what was made for the segments. If it cannot go on, this alter may be the remedy.
+    /// Whether the served version is of format 4, and is about to give a segment a list of files, or one with
+    /// packed page maps. That would void what was made for the segments. If it cannot go on, this alter
+    /// may be the remedy.
     async fn awaits_upgrade(&self) -> Result<bool> {
         let (site, state) = (self.loader.site(), self.loader.site().state());
         let Some(served) = state.current.filter(|_| state.error.is_none()) else {
             return Ok(false);
         };
-        Ok(sound_root(site, served.root).await?.is_some_and(|root| !root.shared_lists.is_empty()))
+        let Some(root) = sound_root(site, served.root).await? else { return Ok(false) };
+        let mut lists = root.segments.iter().filter_map(|entry| entry.files);
+        Ok(!root.shared_lists.is_empty() || lists.any(|list| list.has_loose_maps))
     }
 
     /// A version of the definition that is about as new as the head.
