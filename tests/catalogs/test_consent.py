@@ -163,6 +163,19 @@ def test_off_makes_one_commit_that_moves_and_frees_nothing(lake, is_rest):
     assert pins(table) == {table.metadata.current_snapshot_id}
 
 
+def test_a_tag_of_ours_that_is_released_after_off_stays_but_is_not_searched(lake):
+    """B280."""
+    table, service = lake.create_table(NAME, frames(0, 10)), Service(lake, nodes=1)
+    service.index(table, "--filter=frame_id", "--commits")
+    lake.lakepin("keep", NAME, "paper")
+    commits(lake, "off")
+    assert "its tag stays" in lake.lakepin("keep", NAME, "paper", "--release").stdout
+    assert "no: " in lake.lakepin("keep", NAME, "--list").stdout
+    eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "not_found")
+    lake.lakepin("keep", NAME, "paper")
+    eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "ok")
+
+
 def test_a_running_indexer_puts_back_nothing_that_off_has_removed(lake):
     table, service = lake.create_table(NAME, frames(0, 10)), Service(lake, 1, 0, **BRISK)
     service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")

@@ -358,6 +358,9 @@ pub async fn release_with(
     let Some(index) = noting else { return Ok(snapshot_id) };
     let end = |stored: &mut Registration| {
         stored.notes.release(name);
+        if let Some(marked) = index.by_mark(name).filter(|_| !is_gone) {
+            stored.notes.void(name, marked);
+        }
         Ok(())
     };
     match index.amend(catalog, end).await {

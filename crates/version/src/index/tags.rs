@@ -2,7 +2,8 @@
 //!
 //! A table does not show when a tag was set, nor which indexes have served it. So nothing is inferred:
 //!
-//! 1. A tag whose [mark](TagMark) names one of this index's definitions has that one.
+//! 1. A tag whose [mark](TagMark) names one of this index's definitions has that one, unless it was released
+//!    and could not be removed.
 //! 2. Any other has the definition that `keep` has noted for its name and its snapshot.
 //! 3. Without such a note, it is refused.
 
@@ -40,7 +41,7 @@ impl Index {
         let possible = iproduct!(schemas, &registration.definitions)
             .map(|(schema_id, it)| TagNote { schema_id, ..TagNote::new(id, it.id) }.marked(name));
         let noted = registration.notes.tags_on(name, id).copied();
-        noted.chain(possible).find(|note| note.mark == Some(mark))
+        noted.chain(possible).find(|note| note.mark == Some(mark)).filter(|note| !note.is_void)
     }
 
     /// What a snapshot is searched with now, unless it gets no version.

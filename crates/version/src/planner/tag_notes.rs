@@ -59,7 +59,8 @@ impl<'a> TagSurvey<'a> {
                 || self.has_snapshot_of(note)
         });
         let gone_at = |note: &TagNote| {
-            let is_needed = note.is_kept || (note.holds_by_name && self.has_snapshot_of(note));
+            let decides = note.holds_by_name || note.is_void;
+            let is_needed = note.is_kept || (decides && self.has_snapshot_of(note));
             note.gone_at_ms.filter(|_| !is_needed)
         };
         let times = notes.all_tags().filter_map(|(_, note)| gone_at(note));

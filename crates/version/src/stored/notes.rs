@@ -146,7 +146,7 @@ impl Notes {
         let others = self.tags.get_mut(name).into_iter().flatten();
         others.for_each(|it| it.holds_by_name &= it.snapshot_id != note.snapshot_id);
         let stored = self.add_tag(name, note);
-        stored.holds_by_name = true;
+        (stored.holds_by_name, stored.is_void) = (true, false);
         stored
     }
 
@@ -161,6 +161,11 @@ impl Notes {
         for note in self.tags.get_mut(name).into_iter().flatten() {
             (note.holds_by_name, note.is_kept) = (false, false);
         }
+    }
+
+    /// Also ends the note that a tag which stays has as its mark.
+    pub(crate) fn void(&mut self, name: &str, marked: TagNote) {
+        self.add_tag(name, marked).is_void = true;
     }
 
     /// The names that `keep` has confirmed and nobody has released, with their snapshots.

@@ -22,6 +22,9 @@ pub struct TagNote {
     /// Whether it is the last that `keep` has confirmed for its name, which is then reported if it is lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
+    /// Whether it was released while its tag stayed, so that not even its mark leads to it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_void: bool,
     /// Since when a planner has missed the tag in the table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gone_at_ms: Option<i64>,
@@ -42,6 +45,7 @@ impl TagNote {
             schema_id: None,
             holds_by_name: false,
             is_kept: false,
+            is_void: false,
             gone_at_ms: None,
             mark: None,
             gives_way: false,
@@ -56,6 +60,7 @@ impl TagNote {
             mark: self.mark.or(mark),
             holds_by_name: false,
             is_kept: false,
+            is_void: false,
             gone_at_ms: None,
             gives_way: false,
             ..self
