@@ -14,7 +14,7 @@ The finds are given as they stood at that commit. The scripts were throwaway, an
 
 The first two made no commit with their triggers left out. Their commits were seen, but no loss was shown from them. They matter because any commit can set off L60 or L80.
 
-The first has since been fixed ([L108](bugs/L108-a-dropped-index-commits-after-off.md)), the second is [L109](bugs/L109-a-restore-brings-the-consent-back.md), and the third is in the changelog. The last is [B280](bugs/B280-a-released-tag-is-still-searched.md).
+The third is in the changelog. The others have since been fixed, as [L108](bugs/L108-a-dropped-index-commits-after-off.md), [L109](bugs/L109-a-restore-brings-the-consent-back.md) and [B280](bugs/B280-a-released-tag-is-still-searched.md).
 
 ## Runs under load
 

@@ -43,6 +43,7 @@ The program makes permits in two places: from a consent, and for the one commit 
 - **A node's own address does not count.** The first version asked whether the node itself might commit. Nodes usually have a login of their own, so their cursors would have lost their pins.
 - **The catalogs' risks stay settings of the process,** since a clone inherits whatever is stored.
 - **Contrary evidence suspends it.** The planner stores that, because the snapshot will expire. Only Trino counts, whose statements are transactions and whose expiry has the defect.
+- **The table must show it too.** Only a command stamps a table that has no stamp, so [a restored registry cannot undo `off`](bugs/L109-a-restore-brings-the-consent-back.md).
 - **A record that no commit keeps up is a danger.** If `_lakepin` were lost, it would undo an alter or revive a dropped index. So `off` removes it, and until then `alter` and `drop` are refused.
 
 | Without commits | What takes their place |

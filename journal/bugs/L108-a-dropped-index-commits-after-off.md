@@ -8,7 +8,7 @@
 
 **Fix.** `off` first withdraws the consent of every dropped index that was bound to this name and address.
 
-**Twins.** A restore of `_lakepin` from before `off` brings the consent back. That is [L109](L109-a-restore-brings-the-consent-back.md).
+**Twins.** A restore of `_lakepin` from before `off` brought the consent back. That is [L109](L109-a-restore-brings-the-consent-back.md).
 An indexer of 0.5.0 that runs on after `off` puts its guard back, so the first new indexer makes the last commit again. The changelog now says so.
 
 **Test.** `tests/catalogs/test_consent_of_dropped.py`, both of whose cases fail without the fix.

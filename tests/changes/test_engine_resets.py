@@ -159,4 +159,8 @@ def test_a_replace_and_another_loss_together_end_no_index(own_service, loss):
     check(service, table)
     check_exact(service, table, kept, ref="paper")
     assert index_folder(lake, table) == folder
+    if loss in ("guard and log", "drop of a clone"):
+        # The table now reads as it does after `index commits off --remove-guard` (L109).
+        assert "lakepin.index" not in table.refresh().properties
+        lake.lakepin("index", "commits", NAME, "on")
     eventually(lambda: "lakepin.index" in table.refresh().properties)

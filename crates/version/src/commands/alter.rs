@@ -60,7 +60,7 @@ pub async fn alter_with(
     };
     let (before, altered) = index.decide(catalog, change).await?;
     if index.may_commit()
-        && let Err(error) = stamp(catalog, table, &altered).await
+        && let Err(error) = stamp(&altered.consenting(catalog), table, &altered).await
     {
         tracing::warn!(%error, "the alter holds, but the table does not record it yet");
     }

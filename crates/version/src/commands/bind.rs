@@ -67,6 +67,7 @@ pub async fn bind(
     upgrade::store(catalog, &table, &file, Occasion::Bind(chosen.id)).await?;
     let generation = generation_of(&table, &chosen).await?;
     let mut planned = Registration::clone(&chosen);
+    planned.forget_a_lost_consent(&table);
     planned.bind(name.clone(), address, options.adds);
     prepare(catalog, &table, &mut planned).await?;
     let former = former_index(catalog, &table, chosen.id).await?;
@@ -83,8 +84,10 @@ pub async fn bind(
             .filter(|it| it.life != Life::Purged)
             .map(Arc::unwrap_or_clone)
             .ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
+        index.forget_a_lost_consent(&table);
         index.bind(name.clone(), address, options.adds);
         index.binding.is_stamped = planned.binding.is_stamped;
+        index.binding.awaits_stamp = planned.binding.awaits_stamp;
         index.binding.waived_generation = generation;
         index.notes = index.notes.with_those_of(&doubts);
         index.notes.databases.extend(planned.notes.databases.clone());

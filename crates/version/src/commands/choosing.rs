@@ -149,6 +149,7 @@ async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result
             require_no_other(stored)?;
             stored.binding.commits = consent;
             stored.binding.is_stamped |= planned.binding.is_stamped;
+            stored.binding.awaits_stamp = planned.binding.awaits_stamp;
             stored.revision += 1;
             Ok(())
         };

@@ -6,7 +6,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
 use crate::commands::choosing::{CommitChoice, choose_commits};
 use crate::commands::purging::purge;
-use crate::commands::stamping::{attach, consenting, prepare};
+use crate::commands::stamping::{attach, may_stamp, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, load_as_listed, twins_of};
@@ -68,8 +68,8 @@ pub async fn create_with(
         if is_own && (index.is_bound() || lies_as_wanted(catalog, index.latest(), &wanted)) {
             return accept(catalog, &index, &wanted, options).await;
         }
-        if is_own && let Ok(consenting) = consenting(catalog, &table, [&new]) {
-            require_another_catalog(&consenting, &index, needs_no_witness).await?;
+        if is_own && may_stamp(catalog, &table, &new) {
+            require_another_catalog(&new.stamping(catalog), &index, needs_no_witness).await?;
         }
     }
     prepare(catalog, &table, &mut new).await?;
@@ -132,7 +132,9 @@ async fn accept(
         return Err(Error::AlreadyIndexed(name.clone()));
     }
     let is_bound = index.is_bound() && binding.has_name(name);
-    if allows_commits && binding.commits.objection(table).is_some() {
+    let lacks_consent =
+        binding.commits.objection(table).is_some() || registration.has_lost_its_stamp(table);
+    if allows_commits && lacks_consent {
         let choice = CommitChoice { commits: true, removes_guard: false, needs_no_witness };
         choose_commits(catalog, name, choice).await?;
     } else if index.is_bound() && !binding.is_stamped {

@@ -49,6 +49,10 @@ pub(crate) fn consenting<'a>(
     Err(Error::Invalid(withheld.explain(table)))
 }
 
+pub(crate) fn may_stamp(catalog: &Catalog, table: &Table, index: &Registration) -> bool {
+    index.objection_to_a_stamp(table, catalog.fingerprint()).is_none()
+}
+
 /// `catalog`, for the one commit by which the operator has lakepin take its traces out of a table. Unless
 /// the table `is_own`, it may be a copy, whose commits can cost its original a metadata file.
 pub(crate) fn ordered(catalog: &Catalog, is_own: bool) -> Catalog {
@@ -82,8 +86,8 @@ pub(crate) async fn prepare(
     index.notes.homes.insert(table.metadata.location().to_owned());
     note_database(&mut index.notes, catalog, instance_of(catalog, table).await);
     let stamp = properties::stamp(table);
-    index.binding.is_stamped =
-        consenting(catalog, table, [&*index]).is_ok() || stamp == Some(index.id);
+    index.binding.is_stamped = may_stamp(catalog, table, index) || stamp == Some(index.id);
+    index.binding.awaits_stamp = index.binding.is_stamped && stamp != Some(index.id);
     let Some(stamp) = stamp.filter(|_| !index.binding.is_stamped) else { return Ok(()) };
     let registries = registries_of(catalog, table).await?;
     let counts_in = |registry: &Registry| {
@@ -99,8 +103,9 @@ pub(crate) async fn prepare(
 /// Stamps `table` for an `index` that was [prepared](prepare) and registered, or else registers that
 /// the catalog takes no commits. Says whether the index now serves the table.
 pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
-    if consenting(catalog, table, [index]).is_ok()
-        && !unless_denied(|| stamp(catalog, table, index)).await?
+    let stamping = index.stamping(catalog);
+    if may_stamp(catalog, table, index)
+        && !unless_denied(|| stamp(&stamping, table, index)).await?
         && properties::stamp(table) != Some(index.id)
     {
         let unstamp = |registry: &mut Registry| {
@@ -115,6 +120,19 @@ pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registratio
     }
     let found = Index::find(catalog, catalog.load(&table.name).await?).await?;
     let Standing::Owns(found) = found else { return Ok(false) };
+    if found.registration.id == index.id && found.has_got_its_stamp() {
+        let seen = |registry: &mut Registry| {
+            if let Some(stored) =
+                registry.get(index.id).filter(|it| it.revision == found.registration.revision)
+            {
+                let mut seen = Registration::clone(stored);
+                seen.binding.awaits_stamp = false;
+                registry.put(seen);
+            }
+            Ok(())
+        };
+        RegistryFile::beside(table, &index.location).update(seen).await?;
+    }
     if found.registration.id == index.id || !found.registration.binding.is_stamped {
         found.leave_pointer(catalog).await;
     }
@@ -135,13 +153,13 @@ async fn unless_denied<F: Future<Output = lakepin_lake::Result<()>>>(
     Ok(false)
 }
 
-/// Gives `table` the stamp and the record of `index`.
+/// Gives `table` the stamp and the record of `index`, through a `catalog` that permits that.
 pub(crate) async fn stamp(
     catalog: &Catalog,
     table: &Table,
     index: &Registration,
 ) -> lakepin_lake::Result<()> {
-    let (catalog, mut tries) = (&index.consenting(catalog), 0);
+    let mut tries = 0;
     loop {
         tries += 1;
         let base = base_of_try(catalog, table, tries).await?;

@@ -1,10 +1,54 @@
 //! Whether a table gets commits, and what it is owed once they have ended.
 
+use lakepin_lake::{Catalog, Table};
+
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::metadata::tags::{ageing_guard, has_a_live_guard, has_two_endless_tags};
 use crate::rules::properties;
 use crate::stored::consent::{Consent, Withheld};
+use crate::stored::registry::Registration;
+
+impl Registration {
+    /// Whether `table` no longer shows the consent. `index commits off` removes the stamp, and a restore of the
+    /// registry cannot bring that back. So only the operator's word puts a stamp on a table without one.
+    pub(crate) fn has_lost_its_stamp(&self, table: &Table) -> bool {
+        let was_stamped = self.binding.is_stamped && !self.binding.awaits_stamp;
+        self.is_live() && was_stamped && properties::stamp(table).is_none()
+    }
+
+    /// Ends such a consent, before a decision after which the table could not tell against it.
+    pub(crate) fn forget_a_lost_consent(&mut self, table: &Table) {
+        if self.has_lost_its_stamp(table) && matches!(self.binding.commits, Consent::On(_)) {
+            self.binding.commits = Consent::Off;
+        }
+    }
+
+    /// Why its consent allows no commit to `table` at `address`, if it does not.
+    pub(crate) fn objection_to_commits(&self, table: &Table, address: &str) -> Option<Withheld> {
+        let objection = self.objection_to_a_stamp(table, address);
+        objection.or_else(|| self.has_lost_its_stamp(table).then_some(Withheld::Unstamped))
+    }
+
+    /// `catalog`, with the commits that its consent allows.
+    pub(crate) fn consenting(&self, catalog: &Catalog) -> Catalog {
+        self.permitting(catalog, Self::objection_to_commits)
+    }
+
+    /// The same for a commit that needs no stamp, since it sets one or clears up after one.
+    pub(crate) fn stamping(&self, catalog: &Catalog) -> Catalog {
+        self.permitting(catalog, Self::objection_to_a_stamp)
+    }
+
+    fn permitting(
+        &self,
+        catalog: &Catalog,
+        objection: fn(&Self, &Table, &str) -> Option<Withheld>,
+    ) -> Catalog {
+        let (index, address) = (self.clone(), catalog.fingerprint().to_owned());
+        catalog.permitting(move |it| Some(objection(&index, it, &address)?.explain(it)))
+    }
+}
 
 impl Index {
     /// Whether lakepin may commit to the table.
@@ -19,12 +63,19 @@ impl Index {
             .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
     }
 
+    /// Whether the table shows the stamp that the registration still awaits.
+    pub(crate) fn has_got_its_stamp(&self) -> bool {
+        let Self { registration, table, .. } = self;
+        registration.binding.awaits_stamp && properties::stamp(table) == Some(registration.id)
+    }
+
     /// Whether its indexers commit to the table, for a node, whose own address need not be bound.
     pub fn gets_commits(&self) -> bool {
         match self.registration.binding.commits {
             Consent::Unasked => self.awaits_upgrade() && has_a_live_guard(&self.table),
             _ => {
                 self.registration.binding.is_stamped
+                    && !self.registration.has_lost_its_stamp(&self.table)
                     && matches!(self.withheld(), None | Some(Withheld::Unbound))
             }
         }
@@ -65,7 +116,15 @@ impl Index {
         }
     }
 
-    /// The same for a node, if the guard will age out since no earlier indexer is left to renew it. An idle
+    /// Why new indexers leave it as it is, if that is for want of a choice. They cannot store that as an error.
+    pub async fn missing_choice(&self) -> Result<Option<String>> {
+        match self.require_a_choice().await {
+            Err(error @ Error::Undecided(_)) => Ok(Some(error.to_string())),
+            outcome => outcome.map(|()| None),
+        }
+    }
+
+    /// [Requires a choice](Self::require_a_choice) for a node, if the guard will age out since no earlier indexer is left to renew it. An idle
     /// table would otherwise show nothing of that.
     pub async fn require_a_lasting_guard(&self) -> Result<()> {
         let is_ageing = ageing_guard(&self.table).is_some() && !has_two_endless_tags(&self.table);

@@ -50,6 +50,7 @@ pub(super) fn with_due_notes(
     if index.is_bound() && index.withheld() == Some(Withheld::OldTrino) {
         noted.binding.commits = Consent::Suspended;
     }
+    noted.binding.awaits_stamp &= !(index.is_bound() && index.has_got_its_stamp());
     if noted.notes.confirm(index.state.current, index.state.generation) {
         correct(index, &mut noted.notes, log, None);
     }

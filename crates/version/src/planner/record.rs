@@ -291,7 +291,7 @@ impl Recorder {
         self.books.lock().pins.note_commit(&index.table, &after, began);
         if properties::folder(&after).is_none() {
             // The commit had no guard to assert, and has landed after a drop.
-            erase(&self.catalog_for(&index), &after).await?;
+            erase(&index.registration.stamping(&self.follower.catalog), &after).await?;
         }
         self.follower.refresh_table().await?;
         self.books.lock().observe(&self.follower.latest().table);

@@ -208,6 +208,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
         }
     };
     let mut record = without_folders(index.clone());
+    record.binding.awaits_stamp = false;
     record.notes.planners.clear();
     record.notes.databases.clear();
     record.notes.kept_elsewhere.clear();

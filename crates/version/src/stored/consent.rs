@@ -48,6 +48,8 @@ pub enum Withheld {
     Risk(Risk),
     /// The catalog refused the commit that would have stamped it.
     Denied,
+    /// It has lost its stamp, perhaps to an `off` that a restored registry does not know of.
+    Unstamped,
     /// Another index has taken its stamp.
     Displaced,
 }
@@ -96,6 +98,9 @@ impl Withheld {
             Self::Unbound => "its index is bound to another name or catalog address",
             Self::Risk(risk) => risk.cause(),
             Self::Denied => "the catalog has refused them",
+            Self::Unstamped => {
+                "it has lost lakepin's properties and guard, as it does when commits are turned off"
+            }
             Self::Displaced => "the indexers of another address have put their index's stamp on it",
         }
     }
@@ -104,7 +109,7 @@ impl Withheld {
     pub fn remedy(self, table: &str) -> String {
         let on = format!("run `lakepin index commits {table} on`");
         match self {
-            Self::NoConsent | Self::OldTrino => format!(
+            Self::NoConsent | Self::OldTrino | Self::Unstamped => format!(
                 "if every Java engine that writes or expires it uses Iceberg 1.10 or later, {on}"
             ),
             Self::DeletesMetadata => format!("if no copy or clone shares its metadata files, {on}"),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Instance, Table, TableName};
+use lakepin_lake::{Instance, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::locations::is_same_place;
@@ -103,6 +103,9 @@ pub struct Binding {
     pub addresses: Vec<String>,
     /// Whether the table bears the index's stamp. If not, lakepin makes no commits to it.
     pub is_stamped: bool,
+    /// Whether a command has decided on that stamp, but nobody has seen it yet. A planner then sets it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_stamp: bool,
     /// Whether lakepin may commit under this name and at these addresses.
     #[serde(default)]
     pub commits: Consent,
@@ -274,9 +277,9 @@ impl Registration {
             && definitions.all(|it| is_same_place(&it.location, &self.location))
     }
 
-    /// Why its consent allows no commit to `table` at `address`, if it does not. The consent holds under the
-    /// bound name, and under its other spellings unless a commit can get a file deleted.
-    pub(crate) fn objection_to_commits(&self, table: &Table, address: &str) -> Option<Withheld> {
+    /// Why its consent does not let a command stamp `table` at `address`, if it does not. The consent holds
+    /// under the bound name, and under its other spellings unless a commit can get a file deleted.
+    pub(crate) fn objection_to_a_stamp(&self, table: &Table, address: &str) -> Option<Withheld> {
         let binding = &self.binding;
         let is_spelling = binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
         let is_named =
@@ -287,12 +290,6 @@ impl Registration {
         (binding.commits.objection(table).filter(|_| !is_pending))
             .or((!is_bound).then_some(Withheld::Unbound))
             .or(table.risk_of_commits.map(Withheld::Risk))
-    }
-
-    /// `catalog`, with the commits that its consent allows.
-    pub(crate) fn consenting(&self, catalog: &Catalog) -> Catalog {
-        let (index, address) = (self.clone(), catalog.fingerprint().to_owned());
-        catalog.permitting(move |it| Some(index.objection_to_commits(it, &address)?.explain(it)))
     }
 
     /// When it was dropped, also after a purge.
