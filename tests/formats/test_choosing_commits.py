@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from changes import writer
-from changes.checks import index_folder, index_status, outcome, pins
+from changes.checks import index_folder, index_status, outcome, pins, refusal
 from formats.histories import readdress, recorded_address
 from formats.test_old_indexers import old_indexer
 from harness import Lake, Service, eventually
@@ -82,6 +82,19 @@ def test_indexers_leave_it_alone_until_the_operator_has_chosen(earlier, choice):
     assert not earlier.is_upgraded() and earlier.table.refresh().metadata_location == file
     earlier.choose(choice)
     earlier.check_mode(service, choice)
+
+
+@pytest.mark.parametrize("earlier", ["bb048b95"], indirect=True)
+def test_the_status_and_a_nodes_refusal_name_the_missing_choice(earlier):
+    """B281. This guard cannot age out, so nodes serve the table while its index is fresh."""
+    lake, remedy = earlier.lake, f"index commits {TABLE} off"
+    head = writer.append(earlier.table, earlier.rows)
+    service = Service(lake, nodes=1, indexers=0)
+    refused = refusal(service, TABLE, snapshot={"at_least": str(head)}, deadline_ms=2000)
+    assert refused.code == "index_behind" and remedy in refused.message
+    assert remedy in "".join(index_status(lake, earlier.table)["warnings"])
+    earlier.choose("off")
+    assert remedy not in "".join(index_status(lake, earlier.table)["warnings"])
 
 
 @pytest.mark.parametrize("choice", ["on", "off"])

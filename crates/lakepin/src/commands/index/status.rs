@@ -119,7 +119,7 @@ impl Status {
         let head = table.metadata.current_snapshot_id();
         let is_current = state.is_caught_up(table);
         let is_settled = is_current && root.is_some() && index.pending().is_none();
-        let (warnings, without_vector) = match &root {
+        let (mut warnings, without_vector) = match &root {
             Some(root) => {
                 // A damaged segment is for `error` to tell of.
                 let without_vector = Vectorless::count(root, store).await.unwrap_or_default();
@@ -132,6 +132,7 @@ impl Status {
             }
             None => Default::default(),
         };
+        warnings.extend(index.missing_choice().await?);
         let cleaning =
             Progress::read(store).await.map(|it| [it.objects_deleted, it.objects_to_delete]);
         Ok(Self {

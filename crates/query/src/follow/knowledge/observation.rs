@@ -43,6 +43,8 @@ pub struct Facts {
     pub tags: Vec<TagStatus>,
     /// Why the indexer cannot go on.
     pub indexer_error: Option<String>,
+    /// Why new indexers leave the table alone, if the operator has yet to choose.
+    pub missing_choice: Option<String>,
     /// How far the indexers have come, while the newest version is well behind the head.
     pub progress: Option<Progress>,
 }
@@ -224,6 +226,7 @@ mod tests {
             standing: Vec::new(),
             tags: Vec::new(),
             indexer_error: None,
+            missing_choice: None,
             progress: None,
         };
         let sighting = Sighting { head, last_sequence_number: sequence_number, metadata_file };

@@ -318,6 +318,7 @@ impl TableState {
     pub fn behind(&self, what: impl std::fmt::Display) -> QueryError {
         let facts = &self.observation.facts;
         ErrorCode::IndexBehind.because(match (&facts.indexer_error, facts.progress) {
+            _ if let Some(choice) = &facts.missing_choice => format!("{what}; {choice}"),
             (Some(error), _) => format!("{what}; the indexer reports: {error}"),
             (None, Some(Progress { rows_done, rows: rows @ 1.., .. })) => format!(
                 "{what}; the indexers have gone through {rows_done} of {rows} rows ({}%)",

@@ -55,6 +55,8 @@ pub struct CatalogReader {
     pub state_known_at: Instant,
     is_caught_up: bool,
     guard_checked_at: Instant,
+    /// What that check has found to keep new indexers from the table.
+    missing_choice: Option<String>,
     /// When the last read of the table began, and why it failed.
     tried_at: Instant,
     failure: Option<Failure>,
@@ -72,6 +74,7 @@ impl CatalogReader {
         let (catalog, began) = (&links.catalog, Instant::now());
         let follower = follower_of(catalog, name).await?;
         follower.latest().require_a_lasting_guard().await.map_err(failure_of)?;
+        let missing_choice = follower.latest().missing_choice().await.map_err(failure_of)?;
         let Index { table, store, .. } = follower.latest();
         let mut reader = Self {
             table,
@@ -85,6 +88,7 @@ impl CatalogReader {
             state_known_at: began,
             is_caught_up: false,
             guard_checked_at: began,
+            missing_choice,
             tried_at: began,
             failure: None,
             denials: 0,
@@ -156,6 +160,7 @@ impl CatalogReader {
         let has_changed = self.follower.refresh_table().await?;
         if self.guard_checked_at.elapsed() > GUARD_CHECK_EVERY {
             self.follower.latest().require_a_lasting_guard().await?;
+            self.missing_choice = self.follower.latest().missing_choice().await?;
             self.guard_checked_at = Instant::now();
         }
         Ok(has_changed)
@@ -252,6 +257,7 @@ impl CatalogReader {
             standing: ids_in(Place::OnMain),
             tags: tags.collect(),
             indexer_error: state.error.map(|error| Confines::for_readers(error.message)),
+            missing_choice: self.missing_choice.clone(),
             progress: self.progress,
         };
         self.table = table;
