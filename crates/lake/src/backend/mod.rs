@@ -22,7 +22,6 @@ use sqlx::{Postgres, Sqlite};
 
 pub use self::config::CatalogConfig;
 pub use self::hive::OwnLocks;
-pub(crate) use self::pointer::COMMIT_TRIES;
 use self::pointer::PointerCatalog;
 pub use self::pointer::UNLOCK_PATIENCE;
 use self::sql::Sql;

@@ -19,7 +19,7 @@ use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, Review
 use crate::{Error, Instance, Properties, Result, Risk, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
-pub(crate) const COMMIT_TRIES: usize = 8;
+const COMMIT_TRIES: usize = 8;
 /// Without a lock it starts over only within this time, so that its caller hears of the lost races.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long we may hold a table's row. Writers on SQLite fail after 5 s.

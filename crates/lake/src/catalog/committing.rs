@@ -6,8 +6,11 @@ use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
 
 use super::Catalog;
-use crate::backend::{COMMIT_TRIES, Review, limited};
+use crate::backend::{Review, limited};
 use crate::{Error, Result, Table};
+
+/// Writers that get in before so many tries in a row never pause.
+const JUDGED_TRIES: usize = 4;
 
 /// Says why a table may get no commit, if it may not.
 pub(super) type Permit = Arc<dyn Fn(&Table) -> Option<String> + Send + Sync>;
@@ -39,6 +42,9 @@ impl Catalog {
     }
 
     /// A server applies the updates to a state that we never see, and can only be told which head that has.
+    ///
+    /// Beside writers that never pause, no commit could land so. The last try then follows its judgement
+    /// without that condition, since any commit to such a table meets a writer that it could not judge.
     async fn send_on_a_judged_head(
         &self,
         table: &Table,
@@ -46,7 +52,7 @@ impl Catalog {
         updates: &[TableUpdate],
     ) -> Result<Table> {
         let mut judged = table.clone();
-        for _ in 0..COMMIT_TRIES {
+        for _ in 0..JUDGED_TRIES {
             let head = judged.metadata.current_snapshot_id();
             let unmoved = TableRequirement::RefSnapshotIdMatch {
                 r#ref: MAIN_BRANCH.into(),
@@ -63,7 +69,7 @@ impl Catalog {
             }
             self.require_permit_still(&judged)?;
         }
-        Err(Error::Conflict("other commits kept getting in first".into()))
+        self.send(&judged, requirements, updates).await
     }
 
     async fn send(
