@@ -49,3 +49,13 @@ def test_indexers_whose_uploads_are_all_slow_do_not_oust_each_other_for_ever(ind
     lake.store("faults", [HANG | {"stall_ms": 7000}])
     table.append(frames(100, 10))
     service.catch_up(table)
+
+
+def test_the_probes_of_slow_uploads_add_little_to_the_stores_load(indexed):
+    """H73. Sixteen indexers' probes took most of a slow store, and so called for each other."""
+    lake, service, table = indexed
+    lake.store("reset")
+    lake.store("faults", [HANG | {"stall_ms": 2200}])
+    table.append(frames(100, 10))
+    service.catch_up(table)
+    assert lake.store_stats(key="/objects/")["bytes_written"] < 500_000

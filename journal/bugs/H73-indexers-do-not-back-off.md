@@ -17,4 +17,13 @@ But a claim or a lease dies after 1 s, and an upload seems to hang after 5 s. So
 
 **What is left** is listed [with the design](../one-window-a-store.md#limits).
 
-In one full run of the tests, the sixteen indexers became planner 26 times and logged that uploads hang. The upload probe sends 1 MiB outside the window and allows it 5 s, which is the suspected cause. The test now expects to fail in a run that logs hung uploads.
+## The probes
+
+In one full run of the tests, the sixteen indexers became planner 26 times and logged that uploads hang. Beside other tests on four cores that repeated: 30 planners, 46 failed probes, and no end within 240 s.
+
+**Cause.** An upload that lasts 2 s calls for a [probe](H50-an-indexer-whose-uploads-hang.md), which passes the windows, and had 1 MiB. Sixteen of those every 2 s ask for 8 of the test store's 10 MB/s, so they slowed the uploads that had called for them.
+A probe that then took 5 s made its indexer give up its lease and its claims. The first did so 13 s into the run, and the planner changed 3 s later.
+
+**Fix.** A probe has 16 KiB. That is still a dozen packets of the full size, which is what it is to test. It no longer measures the rate, which on a shared store says nothing about this indexer. An upload that is too slow fails by its own time limit, and its task goes to another.
+
+**Test.** `test_the_probes_of_slow_uploads_add_little_to_the_stores_load` fails without the fix. The test of sixteen indexers no longer expects to fail.

@@ -6,7 +6,6 @@ import pytest
 from changes import writer
 from changes.checks import index_status
 from harness import Lake, Service, eventually
-from harness.known_bugs import known_bug
 
 INDEXERS, FILES, FILE_ROWS = 16, 480, 400
 
@@ -31,10 +30,8 @@ def test_sixteen_indexers_on_a_capped_store_read_the_table_once(own_lake: Lake) 
     eventually(lambda: index_status(own_lake, table)["state"] == "current", timeout=240, every=1)
 
     logged = "".join(log.read_text() for log in logs)
-    # What is left of H73 shows only in some runs.
-    with known_bug("H73", "the planner changed", when="uploads hang" in logged):
-        assert logged.count("is now the planner") == 1, "the planner changed"
-        assert "uploads hang" not in logged, "the planner changed or gave up its work"
+    assert logged.count("is now the planner") == 1, "the planner changed"
+    assert "uploads hang" not in logged
     assert "a task failed" not in logged
     read = own_lake.store_stats(client="^indexer$", key="parquet$")["bytes_read"]
     assert read < 1.3 * sum(file.file_size_in_bytes for file in files)

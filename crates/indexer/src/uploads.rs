@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How often an upload that goes on calls for a probe, and a probe that has failed is repeated.
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
-/// It takes many packets of the full size, which a faulty path may drop while small ones pass.
-const PROBE_BYTES: usize = 1 << 20;
-/// A store that takes longer for a probe is too slow for the time limits of uploads.
+/// It takes some packets of the full size, which a faulty path may drop while small ones pass. It must pass
+/// the windows, whose turns the hung uploads hold, so it is too small to add to a crowded store's queue.
+const PROBE_BYTES: usize = 16 << 10;
+/// No queue at the store explains that, since the windows keep it well below a second.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 /// The health of the uploads to one index.
