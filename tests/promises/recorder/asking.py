@@ -109,7 +109,11 @@ class Asker:
 
     def within(self):
         vector = {"like": self._example(), "max_distance": self.rng.choice([0.05, 0.08, 0.25])}
-        return self._ranked(vector) | {"count": True} | self._perhaps(group_by=["model"])
+        request = self._ranked(vector) | {"count": True} | self._perhaps(group_by=["model"])
+        # Groups cover every matching row, so the two are refused together.
+        if "group_by" in request:
+            request.pop("distinct_by", None)
+        return request
 
     def text(self):
         extras = self._perhaps(filter=self._filter(), count=True, distinct_by="episode_id")
