@@ -60,6 +60,7 @@ def fields_for(first, first_label):
         "group_by": (["model"], {}),
         "aggregates": ({"last": "max(id)"}, {}),
         "order_by": ("id DESC", {}),
+        "sample": ({"seed": 7, "key": ["id"]}, {}),
         "rank": ("fusion", LIKE | WORDS),
         "weights": ({"text": 3}, FUSED),
         "cursor": ("that of the first hit", {}),
@@ -74,6 +75,7 @@ def fields_for(first, first_label):
     batch["batch.resume"] = ("that of a batch on the first snapshot", {})
     window = {"by": "episode", "order": "id", "around": 1}
     mine = {"min_separation": (0.85, LIKE), "window": (window, {})}
+    mine["per"] = ({"model": 1}, {})
     # It holds only beside its own `reading`, which `test_mining_again.py` tries.
     mine["among"] = ({"a.parquet": [1]}, LIKE)
     return {"search": search, "batch": search | batch, "mine": search | mine}

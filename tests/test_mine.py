@@ -199,7 +199,10 @@ def test_every_other_ranking_can_be_mined(service, tables):
         ({"vector": NEAREST, "min_separation": 1}, "min_separation: .*`dot`"),
         ({"vector": {"like": "frame_id < 0"}}, "vector.like: .*picks none"),
         ({"window": "2s"}, '"by"'),
-        ({"window": {"by": "episode_id", "order": "captured_at"}}, "missing field `around`"),
+        (
+            {"window": {"by": "episode_id", "order": "captured_at"}},
+            "give either `around`, or `before`",
+        ),
         ({"window": WINDOW | {"by": "notes"}}, "window.by: `notes` is not a filter column"),
         ({"window": WINDOW | {"by": "tags"}}, "window.by: `tags` is a list"),
         ({"window": WINDOW | {"order": "model"}}, "order by a number or a time"),

@@ -74,6 +74,7 @@ def samples(lake, service):
         "limit": Sample(97, '"limit":97', shown=hits),
         "distinct_by": Sample("episode_id", '"distinct_by":"episode_id"'),
         "order_by": Sample("force DESC", '"order_by":"force DESC"', shown=hits),
+        "sample": Sample({"seed": 77, "key": ["frame_id"]}, '"seed":77', shown=hits),
         "rank": Sample("fusion", '"rank":"fusion"', ["like", "text"]),
         "vector_weight": Sample(2.5, '"vector":2.5', fused),
         "text_weight": Sample(3.5, '"text":3.5', fused),
@@ -94,6 +95,7 @@ def samples(lake, service):
         "ref": Sample("v1", '"ref":"v1"'),
         "side_snapshots": Sample({TABLE: head}, f'"side_snapshots":{{"{TABLE}"'),
         "min_separation": Sample(0.015, '"min_separation":0.015', ["like"]),
+        "per": Sample({"model": 44}, '"per":{"model":44}'),
         "window": Sample(WINDOW, '"around":"1s"'),
     }
 
@@ -165,14 +167,20 @@ def flags_of(samples, folder):
     values = {name: str(sample.value) for name, sample in samples.items()}
     values |= {"image": f"{folder}/pixel.gif", "select": "video_uri", "facets": "reviewed"}
     values |= {"aggregates": "total=sum(force)", "window": "1s", "since_key": "frame_id"}
+    values |= {"sample": "77", "per": "model=44"}
     values |= {"side_snapshots": f"{TABLE}={samples['snapshot'].value}"}
     renamed = {"aggregates": "aggregate", "side_snapshots": "side_snapshot"}
     flags = {
         renamed.get(name, name): Sample(values[name], it.sent, it.needs, it.shown)
         for name, it in samples.items()
     }
-    flags["window"].needs = ["window_by", "window_order"]
+    flags["window"].needs = placed = ["window_by", "window_order"]
+    flags["sample"].needs = ["sample_key"]
     return flags | {
+        "sample_key": Sample("frame_id", '"key":["frame_id"]', ["sample"]),
+        "window_before": Sample("3s", '"before":"3s"', placed),
+        "window_after": Sample("4s", '"after":"4s"', placed),
+        "no_merge": Sample("True", '"merge":false', ["window", *placed]),
         "request": Sample(f"{folder}/request.json", '"priority":"bulk"'),
         "window_by": Sample("episode_id", '"by":"episode_id"', ["window", "window_order"]),
         "window_order": Sample("captured_at", '"order":"captured_at"', ["window", "window_by"]),

@@ -1,6 +1,7 @@
 """`mine` over plain HTTP, and what a naive version of it gives."""
 
 import json
+from collections import Counter
 
 import numpy as np
 import pyarrow as pa
@@ -40,16 +41,23 @@ def ranking(oracle, request):
 def hits(oracle, request):
     """Compares each row with every hit before it."""
     ranked, limit = ranking(oracle, request), request.get("limit", 10)
-    if not (least := request.get("min_separation")):
-        return ranked[:limit]
-    vectors, kept = points(oracle, request), []
-    held = np.empty((min(limit, len(ranked)), vectors.shape[1]))
+    least, kept, counts = request.get("min_separation"), [], Counter()
+    [(column, most)] = request.get("per", {oracle.key: 1}).items()
+    values = oracle.rows[column].to_pylist()
+    if least:
+        vectors = points(oracle, request)
+        held = np.empty((min(limit, len(ranked)), vectors.shape[1]))
     for row, score in ranked:
         if len(kept) == limit:
             break
-        if (((held[: len(kept)] - vectors[row]) ** 2).sum(axis=1) >= least).all():
+        if counts[values[row]] == most:
+            continue
+        if least:
+            if not (((held[: len(kept)] - vectors[row]) ** 2).sum(axis=1) >= least).all():
+                continue
             held[len(kept)] = vectors[row]
-            kept.append((row, score))
+        counts[values[row]] += 1
+        kept.append((row, score))
     return kept
 
 
@@ -61,8 +69,9 @@ def points(oracle, request):
     return vectors / np.linalg.norm(vectors, axis=1, keepdims=True) / np.sqrt(2)
 
 
-def clips(oracle, found, by, order, around):
+def clips(oracle, found, by, order, around=None, before=0, after=0, merge=True):
     """The rows around the `found` hits, as (index, score, clip)."""
+    before, after = (around, around) if around is not None else (before, after)
     keys, values = oracle.rows[by].to_pylist(), oracle.rows[order].to_pylist()
     rows_of, spans_of, merged = {}, {}, []
     for row, (key, value) in enumerate(zip(keys, values, strict=True)):
@@ -72,18 +81,20 @@ def clips(oracle, found, by, order, around):
         if keys[row] is None or values[row] is None:
             merged.append((rank, [row]))
         else:
-            span = [values[row] - around, values[row] + around, rank]
+            span = [values[row] - before, values[row] + after, rank]
             spans_of.setdefault(keys[row], []).append(span)
     for key, spans in spans_of.items():
         joined = []
         for start, end, rank in sorted(spans):
-            if joined and start <= joined[-1][1]:
+            if merge and joined and start <= joined[-1][1]:
                 joined[-1][1:] = max(end, joined[-1][1]), min(rank, joined[-1][2])
             else:
                 joined.append([start, end, rank])
         for start, end, rank in joined:
             rows = [row for row in rows_of[key] if start <= values[row] <= end]
             merged.append((rank, sorted(rows, key=lambda row: values[row])))
-    scores = dict(found)
-    numbered = enumerate(sorted(merged))
-    return [(row, scores.get(row), clip) for clip, (_, rows) in numbered for row in rows]
+    scores, rows_in_clips = dict(found), []
+    for clip, (rank, rows) in enumerate(sorted(merged)):
+        own = scores if merge else dict([found[rank]])
+        rows_in_clips += [(row, own.get(row), clip) for row in rows]
+    return rows_in_clips

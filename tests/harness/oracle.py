@@ -13,7 +13,7 @@ import pyarrow as pa
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import ArrowScan
 
-from . import words
+from . import sample, words
 
 # Scores this close tie, since sums in another order round differently.
 CLOSE = 1e-6
@@ -72,6 +72,10 @@ class Oracle:
                 for row, _ in ranked
                 if scores[row] is not None
             ]
+        if drawn := request.get("sample"):
+            keys = list(zip(*(self.rows[name].to_pylist() for name in drawn["key"]), strict=True))
+            ranked = [(row, None) for row, _ in ranked]
+            ranked.sort(key=lambda hit: sample.hash_of(drawn["seed"], keys[hit[0]]))
         if vector := request.get("vector"):
             scores = self.distances(vector)
             ranked = [(row, scores[row]) for row, _ in ranked if not math.isnan(scores[row])]

@@ -4,7 +4,7 @@ import itertools
 import math
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
@@ -32,7 +32,7 @@ EXPORT_DEADLINE_MS = 20_000
 # Beside the snapshot, these decide the columns of a result.
 _COLUMN_ARGUMENTS = ["select", "reading", "max_staleness_ms"]
 # These say only how to give hits, and those ask for something else than hits.
-_OF_HITS = ["limit", "order_by", "select", "cursor"]
+_OF_HITS = ["limit", "order_by", "sample", "select", "cursor"]
 _BESIDE_HITS = [*NO_COUNTS, "explain"]
 
 
@@ -257,6 +257,7 @@ class Table:
         self,
         *,
         min_separation: float | None = None,
+        per: Mapping[str, int] | None = None,
         window: Window | None = None,
         progress: bool | None = None,
         **query: Unpack[Query],
@@ -264,11 +265,13 @@ class Table:
         """The best `limit` hits of one snapshot, up to a million, at bulk priority.
 
         Going down the ranking, a row is passed over if it lies nearer than `min_separation` to a
-        hit that was kept. With a `window`, the result is every row around a hit. If a node fails,
-        another starts again. By default a terminal or a notebook shows the `progress`.
+        hit that was kept, or if its value has as many hits as `per` allows, as in
+        `{"episode_id": 20}`. With a `window`, the result is every row around a hit. If a node
+        fails, another starts again. By default a terminal or a notebook shows the `progress`.
         """
         refuse(query, ["allow_partial"], "cannot hold, since a mined set is whole or fails")
-        return self._mine(fixed(query), mined.mining_for(min_separation, window), None, progress)
+        mining = mined.mining_for(min_separation, per, window)
+        return self._mine(fixed(query), mining, None, progress)
 
     def _mine(
         self, query: Query, mining: dict[str, Any], among: Any, progress: bool | None = None

@@ -5,7 +5,7 @@ import mmap
 import tempfile
 from collections.abc import Callable, Mapping
 from datetime import timedelta
-from typing import IO, TYPE_CHECKING, Any, TypedDict, cast
+from typing import IO, TYPE_CHECKING, Any, NotRequired, TypedDict, cast
 
 import pyarrow as pa
 from tqdm.auto import tqdm
@@ -23,16 +23,21 @@ if TYPE_CHECKING:
 
 # How a node's refusal begins if a set's `reading` records other hits.
 _OTHER_HITS = "reading: the ranking is approximate"
-_MINING_FIELDS = ("min_separation", "window")
+_MINING_FIELDS = ("min_separation", "per", "window")
 
 
 class Window(TypedDict):
-    """The rows that share a hit's `by`, and whose `order` lies within `around` of its own."""
+    """The rows that share a hit's `by`, and whose `order` lies near its own."""
 
     by: str
     order: str
-    around: str | float | timedelta
+    around: NotRequired[str | float | timedelta]
     """A length of time such as `"2s"`, or a number for a numeric column."""
+    before: NotRequired[str | float | timedelta]
+    """With `after`, in place of `around`."""
+    after: NotRequired[str | float | timedelta]
+    merge: NotRequired[bool]
+    """With False, each hit has its own clip, and rows repeat where clips overlap."""
 
 
 class Mined(Result):
@@ -119,17 +124,27 @@ def repeat(
     return again._write(path, recorded.chosen_sides)
 
 
-def mining_for(min_separation: float | None, window: Window | None) -> dict[str, Any]:
+def mining_for(
+    min_separation: float | None, per: Mapping[str, int] | None, window: Window | None
+) -> dict[str, Any]:
     """The fields that the request has beside those of a search."""
-    mining: dict[str, Any] = {} if min_separation is None else {"min_separation": min_separation}
+    given = {
+        "min_separation": min_separation,
+        "per": dict(per) if isinstance(per, Mapping) else per,
+    }
+    mining: dict[str, Any] = {name: it for name, it in given.items() if it is not None}
     if window is None:
         return mining
     if not isinstance(window, Mapping):
         example = {"by": "episode_id", "order": "captured_at", "around": "2s"}
         raise BadRequest(f"window: give a dictionary such as {example}, not {window!r:.100}")
-    if isinstance(around := window.get("around"), timedelta):
-        window = window | {"around": f"{around // timedelta(microseconds=1)} microseconds"}
-    return mining | {"window": dict(window)}
+    return mining | {"window": {name: _as_length(it) for name, it in window.items()}}
+
+
+def _as_length(value: Any) -> Any:
+    if isinstance(value, timedelta):
+        return f"{value // timedelta(microseconds=1)} microseconds"
+    return value
 
 
 def receive(

@@ -19,6 +19,13 @@ class Array(Protocol):
     def tolist(self) -> Any: ...
 
 
+class Sample(TypedDict):
+    """A fair order of the matches, by a hash of the `seed` and the filter columns of the `key`."""
+
+    seed: int
+    key: str | Sequence[str]
+
+
 class Query(TypedDict, total=False):
     """The keyword arguments of a search. All are optional, and None stands for an absent one."""
 
@@ -60,6 +67,8 @@ class Query(TypedDict, total=False):
     limit: int | None
     distinct_by: str | None
     order_by: str | None
+    sample: Sample | None
+    """Ranks the matches in a fair order, as in `{"seed": 7, "key": ["frame_id"]}`."""
     rank: Literal["fusion"] | None
     vector_weight: float | None
     """How much the vector ranking counts under fusion. The default is 1."""

@@ -12,7 +12,8 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::{
-    ClipWindow, Since, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time,
+    ClipWindow, Sample, Since, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights,
+    parse_time,
 };
 use crate::limits::{AGGREGATES, BATCH_QUERIES, EXAMPLES, FACETS, GROUP_BY, KEY_COLUMNS, SELECTED};
 
@@ -207,6 +208,32 @@ pub(super) fn text<'de, D: Deserializer<'de>>(field: D) -> Result<Option<TextSea
 
 pub(super) fn window<'de, D: Deserializer<'de>>(field: D) -> Result<Option<ClipWindow>, D::Error> {
     object(field, r#"{"by": "episode_id", "order": "captured_at", "around": "2s"}"#)
+}
+
+pub(super) fn sample<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Sample>, D::Error> {
+    object(field, r#"{"seed": 7, "key": ["frame_id"]}"#)
+}
+
+/// A float is refused once it may have lost digits.
+pub(super) fn seed<'de, D: Deserializer<'de>>(field: D) -> Result<u64, D::Error> {
+    let Scalar(value) = Scalar::deserialize(field)?;
+    let is_exact = |it: &f64| it.fract() == 0.0 && (0.0..2f64.powi(53)).contains(it);
+    let seed = value.as_u64().or(value.as_f64().filter(is_exact).map(|it| it as u64));
+    seed.ok_or_else(|| Error::custom(format!("expected a whole number from 0 up, not {value}")))
+}
+
+pub(super) fn per<'de, D: Deserializer<'de>>(field: D) -> Result<BTreeMap<String, u64>, D::Error> {
+    #[derive(Deserialize)]
+    struct Hits(#[serde(deserialize_with = "whole")] Option<u64>);
+
+    let most = |(column, Hits(hits))| match hits {
+        Some(hits @ 1..) => Ok((column, hits)),
+        _ => Err(Error::custom("each value keeps 1 hit or more")),
+    };
+    named(field, r#"one column with its most hits, such as {"episode_id": 20}"#, 1)?
+        .into_iter()
+        .map(most)
+        .collect()
 }
 
 pub(super) fn weights<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Weights>, D::Error> {

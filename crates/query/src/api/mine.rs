@@ -34,6 +34,11 @@ pub struct Mining {
     /// that was kept, in the units of `score`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_separation: Option<f64>,
+    /// One filter column with a number, such as `{"episode_id": 20}`. Going down the ranking, a row is passed
+    /// over once so many hits with its value were kept.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(required = false)]
+    pub per: BTreeMap<String, u64>,
     /// Gives the rows around each hit too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub window: Option<ClipWindow>,
@@ -43,18 +48,29 @@ pub struct Mining {
     pub among: Option<BTreeMap<String, Vec<u64>>>,
 }
 
-/// The rows that share a hit's `by`, and whose `order` lies within `around` of its own.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+/// The rows that share a hit's `by`, and whose `order` lies near its own.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ClipWindow {
     /// A filter column, such as `episode_id`.
     pub by: String,
     /// A filter column of numbers or times, such as `captured_at`.
     pub order: String,
-    /// A length of time such as `2s`, or a number for a numeric column.
-    #[serde(deserialize_with = "text_or_number")]
-    #[schema(value_type = Around)]
-    pub around: String,
+    /// How far it reaches both ways: a length of time such as `2s`, or a number for a numeric column.
+    #[serde(default, deserialize_with = "text_or_number", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Around>)]
+    pub around: Option<String>,
+    /// How far it reaches back, in place of `around`. Default 0.
+    #[serde(default, deserialize_with = "text_or_number", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Around>)]
+    pub before: Option<String>,
+    /// How far it reaches ahead, in place of `around`. Default 0.
+    #[serde(default, deserialize_with = "text_or_number", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Around>)]
+    pub after: Option<String>,
+    /// Whether windows that overlap make one clip. Otherwise each hit has its own, and rows may repeat. Default true.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge: Option<bool>,
 }
 
 /// A length of time, or a number.
@@ -78,11 +94,11 @@ pub struct MineProgress {
 }
 
 /// A number keeps its digits, which a double might round.
-fn text_or_number<'de, D: Deserializer<'de>>(field: D) -> Result<String, D::Error> {
+fn text_or_number<'de, D: Deserializer<'de>>(field: D) -> Result<Option<String>, D::Error> {
     let json = Box::<RawValue>::deserialize(field)?;
     match json.get().as_bytes().first() {
-        Some(b'"') => serde_json::from_str(json.get()).map_err(Error::custom),
-        Some(b'-' | b'0'..=b'9') => Ok(json.get().to_owned()),
+        Some(b'"' | b'n') => serde_json::from_str(json.get()).map_err(Error::custom),
+        Some(b'-' | b'0'..=b'9') => Ok(Some(json.get().to_owned())),
         _ => Err(Error::custom(r#"expected a length of time such as "2s", or a number"#)),
     }
 }
@@ -120,6 +136,9 @@ struct Others<'a, A> {
 }
 
 #[derive(Deserialize)]
+struct PerField(#[serde(deserialize_with = "fields::per")] BTreeMap<String, u64>);
+
+#[derive(Deserialize)]
 struct WindowField(#[serde(deserialize_with = "fields::window")] Option<ClipWindow>);
 
 impl<'de, A: MapAccess<'de>> MapAccess<'de> for Others<'_, A> {
@@ -136,6 +155,7 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Others<'_, A> {
                 }
                 "min_separation" => self.mining.min_separation = self.fields.next_value()?,
                 "window" => self.mining.window = self.fields.next_value::<WindowField>()?.0,
+                "per" => self.mining.per = self.fields.next_value::<PerField>()?.0,
                 "among" => self.mining.among = self.fields.next_value()?,
                 _ => return seed.deserialize(name.into_deserializer()).map(Some),
             }
@@ -192,12 +212,16 @@ mod tests {
         );
         let request = request.unwrap();
         assert_eq!((request.search.limit, request.mining.min_separation), (Some(7), Some(0.5)));
-        assert_eq!(request.mining.window.as_ref().unwrap().around, "2.50");
+        assert_eq!(request.mining.window.as_ref().unwrap().around.as_deref(), Some("2.50"));
         assert_eq!(parse(&serde_json::to_string(&request).unwrap()).unwrap(), request);
         for (body, cause) in [
             (r#"{"separation": 1}"#, "unknown field `separation`"),
             (r#"{"min_separation": "far"}"#, "min_separation"),
             (r#"{"min_separation": 1, "min_separation": 2}"#, "duplicate field"),
+            (r#"{"per": {"a": 0}}"#, "per: each value keeps 1"),
+            (r#"{"sample": {"key": ["a"]}}"#, "missing field `seed`"),
+            (r#"{"sample": {"seed": 1e19, "key": ["a"]}}"#, "sample.seed"),
+            (r#"{"sample": {"seed": 1, "key": []}}"#, "sample.key"),
             (r#"{"window": "2s"}"#, r#""by""#),
             (r#"{"window": {"by": "a", "order": "b", "around": []}}"#, "window.around"),
             (r#"{"vector": {"values": [1, "2"]}}"#, "vector.values[1]"),

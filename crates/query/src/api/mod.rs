@@ -33,8 +33,8 @@ pub(crate) use reading::Note;
 pub use reading::{Reading, SearchedColumn};
 pub(crate) use request::may_read_a_table;
 pub use request::{
-    Combine, Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch,
-    VectorSearch, Weights,
+    Combine, Priority, Rank, Sample, SearchRequest, SnapshotChoice, SnapshotId, TextMode,
+    TextSearch, VectorSearch, Weights,
 };
 pub use sides::{SideNames, SideSnapshot, SideSnapshots, sides_to_repeat};
 pub use since::Since;

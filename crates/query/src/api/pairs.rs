@@ -7,7 +7,7 @@
 use iceberg::spec::MAIN_BRANCH;
 
 use super::{
-    BatchRequest, Combine, ErrorCode, MineRequest, Priority, QueryError, SearchRequest,
+    BatchRequest, ClipWindow, Combine, ErrorCode, MineRequest, Priority, QueryError, SearchRequest,
     SnapshotChoice, TextSearch, VectorSearch, may_read_a_table, parse_body,
 };
 use crate::limits::DEFAULT_STALENESS_MS;
@@ -42,6 +42,16 @@ impl SearchRequest {
                 order_by.is_some() && vector.is_some(),
                 "order_by",
                 "the vector already ranks the hits",
+            ),
+            (
+                self.sample.is_some() && (vector.is_some() || order_by.is_some()),
+                "sample",
+                "it ranks the hits, as `vector` and `order_by` do: leave out one of the two",
+            ),
+            (
+                self.sample.is_some() && !group_by.is_empty() && self.limit == Some(0),
+                "sample",
+                "it chooses hits, and `limit` is 0; groups cover every matching row",
             ),
             (
                 rank.is_some() && (vector.is_none() || text.is_none()),
@@ -127,6 +137,7 @@ impl MineRequest {
     /// Refuses the fields that `mine` cannot honour together.
     pub(crate) fn check_pairs(&self) -> Result<(), QueryError> {
         let (search, is_separated) = (&self.search, self.mining.min_separation.is_some());
+        let has_per = !self.mining.per.is_empty();
         check([
             (search.cursor.is_some(), "cursor", "`mine` gives all its hits in one stream"),
             (search.count, "count", NO_COUNTS),
@@ -140,8 +151,30 @@ impl MineRequest {
                 "min_separation",
                 "fused scores are no distances: leave out `rank`",
             ),
+            (
+                has_per && search.distinct_by.is_some(),
+                "per",
+                "`distinct_by` also bounds the hits of a value: leave out one of the two",
+            ),
+            (
+                has_per && search.rank.is_some(),
+                "per",
+                "fusion has no ranks beyond its hits: leave out `rank`",
+            ),
         ])?;
+        self.mining.window.iter().try_for_each(ClipWindow::check_pairs)?;
         search.check_pairs()
+    }
+}
+
+impl ClipWindow {
+    fn check_pairs(&self) -> Result<(), QueryError> {
+        let has_sides = self.before.is_some() || self.after.is_some();
+        check([(
+            self.around.is_some() == has_sides,
+            "window",
+            "give either `around`, or `before` and `after`",
+        )])
     }
 }
 

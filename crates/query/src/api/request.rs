@@ -95,6 +95,9 @@ pub struct SearchRequest {
     /// A filter column and a direction, such as `captured_at DESC`, for a query without a vector.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order_by: Option<String>,
+    /// Ranks the matches in a fair order that the seed fixes, for a query without a vector or `order_by`.
+    #[serde(default, deserialize_with = "fields::sample", skip_serializing_if = "Option::is_none")]
+    pub sample: Option<Sample>,
     /// How to combine the vector and text rankings.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rank: Option<Rank>,
@@ -162,6 +165,18 @@ impl SearchRequest {
 /// Whether SQL, or the JSON around it, may have a subquery.
 pub(crate) fn may_read_a_table(text: &str) -> bool {
     text.to_ascii_lowercase().contains("from")
+}
+
+/// Ranks the matches by a hash of the seed and their keys, so that each is equally likely to come first.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Sample {
+    /// The same seed draws the same rows again.
+    #[serde(deserialize_with = "fields::seed")]
+    pub seed: u64,
+    /// Up to four filter columns that tell rows apart, such as `frame_id`.
+    #[serde(deserialize_with = "fields::key")]
+    pub key: Vec<String>,
 }
 
 /// The vector to rank by: one of `values`, `like`, `prompt` and `image`.

@@ -151,6 +151,7 @@ fn ranking(table: &str, request: &SearchRequest) -> Vec<u8> {
     let SearchRequest { vector, text, filter, distinct_by, order_by, rank, weights, .. } = request;
     let mut bytes = to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank, weights));
     bytes.extend(request.since.iter().flat_map(to_bytes));
+    bytes.extend(request.sample.iter().flat_map(|sample| to_bytes(&("sample", sample))));
     bytes
 }
 

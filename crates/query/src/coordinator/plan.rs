@@ -14,7 +14,7 @@ use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
 use crate::api::{
-    Combine, ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch,
+    Combine, ErrorCode, QueryError, Sample, SearchRequest, TextMode, TextSearch, VectorSearch,
 };
 use crate::limits;
 use crate::mount::View;
@@ -78,6 +78,7 @@ impl Plan {
             (Some(vector), ..) if request.rank.is_some() => RankBy::Fusion(vector),
             (Some(vector), ..) => RankBy::Nearest(vector),
             (_, Some(order_by), _) => RankBy::Sorted(names.order(order_by)?),
+            _ if let Some(sample) = &request.sample => RankBy::Sorted(names.sample(sample)?),
             (.., Some(_)) => RankBy::Bm25,
             _ => RankBy::Sorted(Order::Address),
         };
@@ -129,6 +130,7 @@ impl Plan {
             RankBy::Fusion(_) => "rank by vector and by BM25, fuse the ranks",
             RankBy::Bm25 => "rank by BM25 with live statistics",
             RankBy::Sorted(Order::Address) => "order by file and position",
+            RankBy::Sorted(Order::Sample { .. }) => "order by the hash of every matching key",
             RankBy::Sorted(_) => "order by the column's index",
         };
         format!("{matching}, {ranking}, fetch {} columns of {} rows", self.select.len(), self.limit)
@@ -264,6 +266,11 @@ impl<'a> Names<'a> {
             ));
         }
         Ok(Order::Column { field: self.scalar("order_by", name)?, descending })
+    }
+
+    fn sample(&self, Sample { seed, key }: &Sample) -> Result<Order> {
+        let key = key.iter().map(|name| self.scalar("sample.key", name)).try_collect()?;
+        Ok(Order::Sample { seed: *seed, key })
     }
 
     fn select(&self, names: &[String]) -> Result<Vec<i32>> {

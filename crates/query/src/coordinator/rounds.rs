@@ -56,7 +56,8 @@ impl SegmentRounds<'_> {
             ..=FEW_SEGMENTS if matching.filter.is_none() && matching.among.is_none() => segments,
             _ => self.directory.segments_matching(matching).await.and(&segments),
         };
-        if segments.len() <= FEW_SEGMENTS {
+        // Nothing bounds the hashes of a segment.
+        if segments.len() <= FEW_SEGMENTS || matches!(order, Order::Sample { .. }) {
             return ask(segments, false, &mut ranked).await.map(|()| ranked);
         }
         let (mut waiting, lowest) = tokio::join!(

@@ -1,4 +1,4 @@
-//! The first rows of an exact ranking on a node's segments: by BM25, by a column or by address.
+//! The first rows of an exact ranking on a node's segments: by BM25, a column, a hash or address.
 //!
 //! Segments give their best rows as sets that tie. Only the ties that reach the first places are
 //! turned into addresses, and of a tie that straddles the last place only the lowest addresses are.
@@ -113,7 +113,7 @@ impl First<'_> {
         self.memory.lock().covers_growing(bytes)
     }
 
-    /// Leaves only the first row of each group in `scope`, unless BM25 ranks them.
+    /// Leaves only the first row of each group in `scope`, if a column or the address ranks them.
     fn keep_leaders(
         &self,
         reads: &Reads,
@@ -122,7 +122,7 @@ impl First<'_> {
     ) -> Result<()> {
         let column = |field| DistinctValues::column(reads, &scope.mounted, field);
         let (keys, descending) = match *self.order {
-            Order::Bm25(_) => return Ok(()),
+            Order::Bm25(_) | Order::Sample { .. } => return Ok(()),
             Order::Address => (None, false),
             Order::Column { field, descending } => (Some(column(field)?), descending),
         };

@@ -243,6 +243,9 @@ fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step
         let start = (descending, from.as_ref());
         let _ = part.in_order_while(reads, segment.id(), &rows, start, window.depth, &goes_on);
     }
+    if let SegmentTask::First { order: Order::Sample { key, .. }, .. } = &step.task {
+        key.iter().for_each(|field| _ = DistinctValues::column(reads, mounted, *field));
+    }
     if let Some(part) = step.grouped.and_then(|field| segment.filter(field)) {
         let _ = part.column(reads, segment.id());
     }

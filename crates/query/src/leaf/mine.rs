@@ -13,8 +13,9 @@ use super::{Leaf, SegmentMatches};
 use crate::admission::Use;
 use crate::calls::reply;
 use crate::failure::Result;
+use crate::limits::CLIPPED_ROWS;
 use crate::protocol::Reply;
-use crate::protocol::mining::{Clipped, ClippedRow, Clips, KeyedRows, MineTask};
+use crate::protocol::mining::{Clipped, ClippedRow, Clips, KeyedRows, MineTask, RowsOfKey};
 
 /// The columns of segments with so many rows are read in one wave.
 const WAVE_ROWS: u32 = 1 << 22;
@@ -38,6 +39,9 @@ impl Leaf<'_> {
             }
             MineTask::Keys { fields } => {
                 self.in_waves(|reads, scope, takes| keys(reads, scope, *fields, takes)).await
+            }
+            MineTask::Values { field } => {
+                self.in_waves(|reads, scope, takes| values(reads, scope, *field, takes)).await
             }
             MineTask::CountClipped(clips) => {
                 let count = |reads: &Reads, scope: &SegmentMatches, _: Takes| {
@@ -104,6 +108,21 @@ fn for_each_key(
     part.map_or(Ok(()), |part| part.for_each_keyed_row(reads, mounted.id(), rows, visit))
 }
 
+fn values(
+    reads: &Reads,
+    scope: &SegmentMatches,
+    field: i32,
+    takes: Takes,
+) -> lakepin_blocks::Result<Vec<RowsOfKey>> {
+    let mut keyed = Vec::<RowsOfKey>::new();
+    for_each_key(reads, scope, field, |key, row| match keyed.last_mut() {
+        Some((last, rows)) if last == key => rows.push(scope.row(row)),
+        _ if takes(KEY_COPIES * key.text_len()) => keyed.push((key.clone(), vec![scope.row(row)])),
+        _ => {}
+    })?;
+    Ok(keyed)
+}
+
 fn keys(
     reads: &Reads,
     scope: &SegmentMatches,
@@ -111,14 +130,11 @@ fn keys(
     takes: Takes,
 ) -> lakepin_blocks::Result<Vec<KeyedRows>> {
     let (mut places, mut keyed) = (HashMap::default(), Vec::<KeyedRows>::new());
-    let of_by = for_each_key(reads, scope, by, |key, row| {
-        if keyed.last().is_none_or(|(last, _)| last != key) {
-            if !takes(KEY_COPIES * key.text_len()) {
-                return;
-            }
-            keyed.push((key.clone(), Vec::new()));
+    let of_by = values(reads, scope, by, takes).map(|values| {
+        for (key, rows) in values {
+            places.extend(rows.iter().map(|row| (row.number, keyed.len())));
+            keyed.push((key, Vec::new()));
         }
-        places.insert(row, keyed.len() - 1);
     });
     let of_order = for_each_key(reads, scope, order, |key, row| {
         if let Some(place) = places.remove(&row) {
@@ -144,14 +160,18 @@ fn for_each_clipped(
             keyed[row as usize] = at as u32 + 1;
         }
     });
+    let mut visited = 0;
     let of_order = for_each_key(reads, scope, *order, |key, row| {
         let (Key::Number(value), Some(at)) = (key, keyed[row as usize].checked_sub(1)) else {
             return;
         };
         let clips = &of_keys[at as usize].1;
-        let clip = clips.get(clips.partition_point(|clip| clip.range.end() < value));
-        if let Some(clip) = clip.filter(|clip| clip.range.contains(value)) {
+        let reaching = &clips[clips.partition_point(|clip| clip.furthest < *value)..];
+        let begun = reaching.iter().take_while(|clip| clip.range.start() <= value);
+        for clip in begun.filter(|clip| clip.range.end() >= value).take(CLIPPED_ROWS + 1 - visited)
+        {
             visit((row, clip.number, value.abs_diff(*clip.range.start())));
+            visited += 1;
         }
     });
     all([of_by, of_order]).map(drop)

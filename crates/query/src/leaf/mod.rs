@@ -8,6 +8,7 @@ mod mine;
 mod nearest;
 mod rows;
 mod runs;
+mod sample;
 mod select;
 mod session;
 mod tally;

@@ -3,13 +3,14 @@
 use std::cell::Cell;
 
 use itertools::Itertools;
-use lakepin_blocks::{Reads, Result, Weight, all};
+use lakepin_blocks::{Reads, Result, Weight, all, go_on};
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::Key;
 use lakepin_segment::text::{self, Statistics, TextQuery};
 
-use super::SegmentMatches;
 use super::first::First;
+use super::matching::DistinctValues;
+use super::{SegmentMatches, sample};
 use crate::protocol::{Order, SortKey};
 
 /// Rows of one scope with one sort key.
@@ -55,6 +56,9 @@ impl First<'_> {
             }
             (&Order::Column { field, descending }, _) => {
                 self.column_ties(reads, scopes, (field, descending), depth, held_bytes)
+            }
+            (Order::Sample { seed, key }, _) => {
+                self.sampled_ties(reads, scopes, (*seed, key), depth, held_bytes)
             }
             _ => Ok((0..scopes.len()).map(|scope| SortTie::of_all(scopes, scope)).collect()),
         }
@@ -113,6 +117,48 @@ impl First<'_> {
                 last_key = self.keep_first_ties(&mut ties, depth);
                 unmerged_rows = 0;
                 bytes.set(held_bytes + ties.iter().map(SortTie::bytes).sum::<usize>());
+            }
+            Ok(())
+        }))?;
+        self.keep_first_ties(&mut ties, depth);
+        Ok(ties)
+    }
+
+    /// It hashes every row of the scopes, but holds only a few times `depth` of them, and whole ties.
+    fn sampled_ties(
+        &self,
+        reads: &Reads,
+        scopes: &[SegmentMatches],
+        (seed, key): (u64, &[i32]),
+        depth: usize,
+        held_bytes: usize,
+    ) -> Result<Vec<SortTie>> {
+        let hash_in =
+            |key| if let Key::Number(hash) = key { u64::try_from(hash).ok() } else { None };
+        let start = self.after.and_then(|after| hash_in(after.key.value()?));
+        let (mut ties, mut last, mut unmerged_rows, mut bytes) =
+            (Vec::new(), u64::MAX, 0, held_bytes);
+        all(scopes.iter().enumerate().map(|(scope, SegmentMatches { mounted, rows, .. })| {
+            let columns =
+                all(key.iter().map(|field| DistinctValues::column(reads, mounted, *field)))?;
+            go_on(rows.len() as usize)?;
+            let hashed = rows
+                .iter()
+                .map(|row| (sample::hash(seed, columns.iter().map(|it| it.group(row))), row));
+            let first =
+                sample::first(hashed, (start, last), depth, |more| self.covers(bytes + more));
+            unmerged_rows += first.len();
+            for tied in first.chunk_by(|a, b| a.0 == b.0) {
+                let rows = RowSet::from_sorted(tied.iter().map(|(_, row)| *row));
+                let tie =
+                    SortTie { key: SortKey::Value(Key::Number(tied[0].0.into())), scope, rows };
+                bytes += tie.bytes();
+                ties.push(tie);
+            }
+            if unmerged_rows >= depth {
+                last = self.keep_first_ties(&mut ties, depth).and_then(hash_in).unwrap_or(last);
+                (unmerged_rows, bytes) =
+                    (0, held_bytes + ties.iter().map(SortTie::bytes).sum::<usize>());
             }
             Ok(())
         }))?;

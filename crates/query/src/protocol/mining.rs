@@ -23,7 +23,9 @@ pub enum MineTask {
     Nearest { field: i32, sweep: Sweep, stretch: MiningWindow },
     /// The matching rows that have a key in both `fields`, as [`KeyedRows`].
     Keys { fields: [i32; 2] },
-    /// For each segment, how many of its matching rows lie in the clips.
+    /// The matching rows that have a key in `field`, as [`RowsOfKey`].
+    Values { field: i32 },
+    /// For each segment, how many of its matching rows lie in the clips, once for each. It stops beyond the limit.
     CountClipped(Clips),
     /// Those rows, [`Clipped`]. There are at most so many.
     ListClipped(Clips, usize),
@@ -65,18 +67,23 @@ pub struct Shortlisted {
 /// A key of a window's column `by`, and the rows that have it, each with its key of `order`.
 pub type KeyedRows = (Key, Vec<(RowId, Key)>);
 
+/// A key of a column, and the rows that have it.
+pub type RowsOfKey = (Key, Vec<RowId>);
+
 /// Ranges of the column `order`, for some keys of the column `by`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Clips {
     pub by: i32,
     pub order: i32,
-    /// By ascending key. The ranges of one key ascend too, and do not overlap.
+    /// By ascending key. The ranges of one key ascend by their starts.
     pub of_keys: Vec<(Key, Vec<Clip>)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Clip {
     pub range: RangeInclusive<i128>,
+    /// The greatest end of its range and the earlier ones.
+    pub furthest: i128,
     pub number: u32,
 }
 

@@ -54,6 +54,8 @@ pub enum Order {
     Bm25(Vec<Statistics>),
     /// By a filter column, nulls last.
     Column { field: i32, descending: bool },
+    /// By a hash of the seed and these filter columns.
+    Sample { seed: u64, key: Vec<i32> },
 }
 
 /// What an [`Order`] sorts a row by.

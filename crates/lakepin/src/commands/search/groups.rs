@@ -20,9 +20,10 @@ use crate::exit;
 
 /// Refuses a `request` for groups alone that also says how to give hits.
 pub fn refuse_fields_of_hits(request: &SearchRequest) -> anyhow::Result<()> {
-    let SearchRequest { order_by, select, cursor, .. } = request;
+    let SearchRequest { order_by, sample, select, cursor, .. } = request;
     let flags = [
         ("order-by", order_by.is_some()),
+        ("sample", sample.is_some()),
         ("select", select.is_some()),
         ("cursor", cursor.is_some()),
     ];

@@ -55,15 +55,27 @@ pub struct Args {
     /// Pass over a row whose vector lies nearer than this to that of a hit that was kept
     #[arg(long, value_name = "SCORE", allow_negative_numbers = true)]
     min_separation: Option<f64>,
+    /// Keep at most so many hits for each value of a filter column, such as episode_id=20
+    #[arg(long, value_name = "COL=N", value_parser = per)]
+    per: Option<(String, u64)>,
     /// Also write the rows within this of each hit: a length of time such as 2s, or a number
-    #[arg(long, value_name = "AROUND", requires_all = ["window_by", "window_order"], alias = "window-around")]
+    #[arg(long, value_name = "AROUND", conflicts_with_all = ["window_before", "window_after"], alias = "window-around")]
     window: Option<String>,
+    /// In place of --window, how far it reaches back
+    #[arg(long, value_name = "LENGTH")]
+    window_before: Option<String>,
+    /// In place of --window, how far it reaches ahead
+    #[arg(long, value_name = "LENGTH")]
+    window_after: Option<String>,
     /// The filter column that those rows share with the hit, such as episode_id
-    #[arg(long, value_name = "COL", requires = "window")]
+    #[arg(long, value_name = "COL")]
     window_by: Option<String>,
-    /// The filter column in which --window is measured, such as captured_at
-    #[arg(long, value_name = "COL", requires = "window")]
+    /// The filter column in which the window is measured, such as captured_at
+    #[arg(long, value_name = "COL")]
     window_order: Option<String>,
+    /// Give each hit its own clip, even where windows overlap
+    #[arg(long)]
+    no_merge: bool,
     /// Query nodes. After a failure the next is tried
     #[arg(long, value_name = "URL,…", value_delimiter = ',', default_value = crate::commands::DEFAULT_ADDRESS)]
     url: Vec<String>,
@@ -82,13 +94,29 @@ impl Args {
             exit::usage("--min-separation must be a finite number")
         );
         mining.min_separation = self.min_separation.or(mining.min_separation);
-        if let (Some(around), Some(by), Some(order)) =
-            (&self.window, &self.window_by, &self.window_order)
-        {
-            mining.window =
-                Some(ClipWindow { by: by.clone(), order: order.clone(), around: around.clone() });
-        }
+        mining.per = self.per.clone().map_or(mining.per, |per| [per].into());
+        mining.window = self.window_from(mining.window)?;
         Ok(mining)
+    }
+
+    /// The `earlier` window, with the fields that flags replace. Its reach is replaced as a whole.
+    fn window_from(&self, earlier: Option<ClipWindow>) -> anyhow::Result<Option<ClipWindow>> {
+        let mut window = earlier.unwrap_or_default();
+        let reach = [&self.window, &self.window_before, &self.window_after].map(Clone::clone);
+        if reach.iter().any(Option::is_some) {
+            [window.around, window.before, window.after] = reach;
+        }
+        window.by = self.window_by.clone().unwrap_or(window.by);
+        window.order = self.window_order.clone().unwrap_or(window.order);
+        window.merge = self.no_merge.then_some(false).or(window.merge);
+        if window == ClipWindow::default() {
+            return Ok(None);
+        }
+        let ClipWindow { by, order, around, before, after, .. } = &window;
+        let has_reach = [around, before, after].iter().any(|it| it.is_some());
+        let needs = "a window needs --window-by, --window-order, and --window or its two sides";
+        ensure!(has_reach && !by.is_empty() && !order.is_empty(), exit::usage(needs));
+        Ok(Some(window))
     }
 
     /// What the flags and their files ask for.
@@ -116,6 +144,13 @@ impl Args {
         let request = MineRequest { search, mining };
         Ok(Order { table: table.clone(), request, chosen_sides, source: repeated, expected })
     }
+}
+
+fn per(flag: &str) -> Result<(String, u64), &'static str> {
+    let parsed = flag
+        .rsplit_once('=')
+        .and_then(|(name, most)| Some((name.trim().into(), most.trim().parse().ok()?)));
+    parsed.ok_or("write a column, = and a number, such as episode_id=20")
 }
 
 /// A set to write.

@@ -9,8 +9,8 @@ use chrono::{DateTime, Utc};
 use itertools::Itertools;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    Combine, Rank, SearchRequest, SideSnapshot, Since, SnapshotChoice, SnapshotId, TextMode,
-    parse_time,
+    Combine, Rank, Sample, SearchRequest, SideSnapshot, Since, SnapshotChoice, SnapshotId,
+    TextMode, parse_time,
 };
 use serde::de::DeserializeOwned;
 
@@ -115,6 +115,12 @@ pub struct QueryArgs {
     /// Order by a filter column, such as "captured_at DESC"
     #[arg(long, value_name = "ORDER")]
     order_by: Option<String>,
+    /// Rank the matches in a fair order that this seed fixes
+    #[arg(long, value_name = "SEED")]
+    sample: Option<u64>,
+    /// The filter columns that tell rows apart for --sample, such as frame_id
+    #[arg(long, value_name = "COL,…")]
+    sample_key: Option<Vec<ColumnList>>,
     /// Combine the vector and text rankings
     #[arg(long, value_name = "HOW", value_parser = ["fusion"])]
     rank: Option<String>,
@@ -260,6 +266,12 @@ impl QueryArgs {
             (None, None) => None,
             _ => bail!(exit::usage("--since and --since-key need each other")),
         };
+        let (seed, key) = base.sample.map(|it| (it.seed, it.key)).unzip();
+        let sample = match (self.sample.or(seed), names(&self.sample_key).or(key)) {
+            (Some(seed), Some(key)) => Some(Sample { seed, key }),
+            (None, None) => None,
+            _ => bail!(exit::usage("--sample and --sample-key need each other")),
+        };
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
         Ok(SearchRequest {
             side_snapshots,
@@ -281,6 +293,7 @@ impl QueryArgs {
             count: self.count || base.count,
             facets: names(&self.facets).or(base.facets),
             order_by: self.order_by.or(base.order_by),
+            sample,
             rank: self.rank.map(|_| Rank::Fusion).or(base.rank),
             weights,
             cursor: self.cursor.or(base.cursor),

@@ -1,30 +1,24 @@
-//! `window`: the rows around each hit. Windows that overlap make one *clip*.
+//! `window`: the rows around each hit. Each window is a *clip*, or those that overlap make one.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use lakepin_segment::RowSet;
 use lakepin_segment::filter::{Key, Predicate};
-use serde::de::DeserializeOwned;
 
 use super::MinedRow;
 use super::harvest::Harvest;
 use super::plan::WindowPlan;
-use super::steps::Steps;
+use super::steps::{BYTES_A_NAME, NAMED_AT_ONCE, Steps};
 use crate::admission::{Reservation, Use};
 use crate::api::ErrorCode;
 use crate::coordinator::lots::lots;
 use crate::failure::Result;
 use crate::limits::CLIPPED_ROWS;
 use crate::protocol::mining::{Clip, Clipped, ClippedRow, Clips, KeyedRows, MineTask};
-use crate::protocol::{Matching, RowId, SegmentTask};
+use crate::protocol::{Matching, RowId};
 
-/// One call names about so many hits or clips.
-const NAMED_AT_ONCE: usize = 1 << 16;
-/// So many bytes of a key count as one of those.
-const BYTES_A_NAME: usize = 64;
 /// A key is held for the windows, and then for the clips.
 const KEY_COPIES: usize = 2;
 /// One round lists about so many rows, unless a single segment has more.
@@ -52,24 +46,25 @@ pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -
     let admission = &steps.query.dispatch.node.admission;
     let _memory = admission.reserve(Use::Mined, 2 * hits.len() * size_of::<HitWindow>())?;
     let (windows, _keys_memory) = windows(steps, plan, &hits).await?;
-    let Merged { of_keys, alone } = merged(windows, hits.len());
+    let Merged { of_keys, alone } = merged(windows, hits.len(), plan.merges);
     let (mut rounds, mut total) = (Vec::new(), alone.len());
     for of_keys in
         lots(of_keys, NAMED_AT_ONCE, |(key, clips)| clips.len() + key.text_len() / BYTES_A_NAME)
     {
         let clips = Clips { by: plan.by, order: plan.order, of_keys };
         let task = MineTask::CountClipped(clips.clone());
-        let counts = ask::<(u32, usize)>(steps, None, rows_with_keys(&clips), task).await?;
+        let counts =
+            steps.ask::<(u32, usize)>("window", None, rows_with_keys(&clips), task).await?;
         total += counts.iter().map(|(_, rows)| rows).sum::<usize>();
         if total > CLIPPED_ROWS {
             let cause = format!(
-                "window: the clips hold more than {CLIPPED_ROWS} rows: lower `around` or `limit`"
+                "window: the clips hold more than {CLIPPED_ROWS} rows: narrow it, or lower `limit`"
             );
             return Err(ErrorCode::TooLarge.because(cause).into());
         }
         rounds.push((clips, counts.into_iter().filter(|(_, rows)| *rows > 0).collect_vec()));
     }
-    let mut harvest = Harvest::new(admission, &hits, total)?;
+    let mut harvest = Harvest::new(admission, &hits, total, !plan.merges)?;
     alone.into_iter().for_each(|(rank, clip)| harvest.add_hit(&hits[rank as usize], clip));
     drop(hits);
     for (clips, counts) in rounds {
@@ -77,7 +72,8 @@ pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -
             let (segments, rows) =
                 (counts.iter().map(|it| it.0).collect(), counts.iter().map(|it| it.1).sum());
             let task = MineTask::ListClipped(clips.clone(), rows);
-            let listed: Clipped = ask(steps, Some(segments), rows_with_keys(&clips), task).await?;
+            let listed: Clipped =
+                steps.ask("window", Some(segments), rows_with_keys(&clips), task).await?;
             let _memory = admission.reserve(Use::Mined, rows * size_of::<ClippedRow>())?;
             listed.into_iter().for_each(|(file, segment, rows)| harvest.add(&file, segment, rows));
         }
@@ -101,13 +97,13 @@ async fn windows(
             Matching { among: Some(ranked.iter().map(|it| it.0).collect()), ..Matching::default() };
         let task = MineTask::Keys { fields: [plan.by, plan.order] };
         let ranks: HashMap<RowId, u32> = ranked.iter().copied().collect();
-        for (by, rows) in ask::<KeyedRows>(steps, None, matching, task).await? {
+        for (by, rows) in steps.ask::<KeyedRows>("window", None, matching, task).await? {
             let by = keys.get(&by).cloned().unwrap_or_else(|| {
                 key_bytes += size_of::<Key>() + by.text_len();
                 Arc::new(by)
             });
             windows.extend(rows.into_iter().filter_map(|(row, order)| {
-                let (range, rank) = (plan.reach.around(&order)?, *ranks.get(&row)?);
+                let (range, rank) = (plan.around(&order)?, *ranks.get(&row)?);
                 Some(HitWindow { by: by.clone(), range, rank })
             }));
             keys.insert(by);
@@ -119,12 +115,12 @@ async fn windows(
     Ok((windows, memory.finish()?))
 }
 
-fn merged(mut windows: Vec<HitWindow>, hits: usize) -> Merged {
+fn merged(mut windows: Vec<HitWindow>, hits: usize, merges: bool) -> Merged {
     let mut is_alone = vec![true; hits];
     windows.iter().for_each(|window| is_alone[window.rank as usize] = false);
     windows.sort_unstable_by(|a, b| (&a.by, a.range.start()).cmp(&(&b.by, b.range.start())));
     windows.dedup_by(|next, clip| {
-        let overlaps = next.by == clip.by && next.range.start() <= clip.range.end();
+        let overlaps = merges && next.by == clip.by && next.range.start() <= clip.range.end();
         if overlaps {
             clip.range = *clip.range.start()..=*clip.range.end().max(next.range.end());
             clip.rank = clip.rank.min(next.rank);
@@ -136,7 +132,11 @@ fn merged(mut windows: Vec<HitWindow>, hits: usize) -> Merged {
         windows.iter().map(|clip| clip.rank).chain(alone.clone()).sorted_unstable().collect_vec();
     let number = |rank| leaders.partition_point(|other| *other < rank) as u32;
     let of_keys = windows.chunk_by(|a, b| a.by == b.by).map(|clips| {
-        let clip = |it: &HitWindow| Clip { range: it.range.clone(), number: number(it.rank) };
+        let mut furthest = i128::MIN;
+        let clip = |it: &HitWindow| {
+            furthest = furthest.max(*it.range.end());
+            Clip { range: it.range.clone(), furthest, number: number(it.rank) }
+        };
         (Key::clone(&clips[0].by), clips.iter().map(clip).collect())
     });
     Merged {
@@ -150,32 +150,6 @@ fn rows_with_keys(Clips { by, of_keys, .. }: &Clips) -> Matching {
     Matching { filter: Some(filter), ..Matching::default() }
 }
 
-/// What some `segments` answer in one step, or else all that may have a `matching` row.
-async fn ask<T: DeserializeOwned + Send>(
-    steps: &Steps<'_>,
-    segments: Option<RowSet>,
-    matching: Matching,
-    task: MineTask,
-) -> Result<Vec<T>> {
-    let (query, task) = (steps.query, SegmentTask::Mine(task.into()));
-    let step = async {
-        let segments = match segments {
-            Some(segments) => segments,
-            None => query.directory().segments_matching(&matching).await,
-        };
-        let ask = || {
-            query.dispatch.ask::<Vec<T>>(
-                fastrand::u64(..),
-                &segments,
-                matching.clone(),
-                task.clone(),
-            )
-        };
-        steps.patiently(ask).await
-    };
-    Ok(steps.run("window", step).await?.into_iter().flat_map(|(_, items)| items).collect())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -186,11 +160,12 @@ mod tests {
             [(7, 10..=14, 3), (7, 20..=24, 0), (5, 12..=16, 4), (7, 14..=18, 2), (7, 25..=29, 5)];
         let windows =
             windows.map(|(by, range, rank)| HitWindow { by: Key::Number(by).into(), range, rank });
-        let clip = |range, number| Clip { range, number };
+        let clip =
+            |range: RangeInclusive<_>, number| Clip { furthest: *range.end(), range, number };
         let of_keys = vec![
             (Key::Number(5), vec![clip(12..=16, 3)]),
             (Key::Number(7), vec![clip(10..=18, 2), clip(20..=24, 0), clip(25..=29, 4)]),
         ];
-        assert_eq!(merged(windows.into(), 6), Merged { of_keys, alone: vec![(1, 1)] });
+        assert_eq!(merged(windows.into(), 6, true), Merged { of_keys, alone: vec![(1, 1)] });
     }
 }

@@ -29,15 +29,17 @@ const FIRST_BATCH_ROWS: usize = 256;
 const BATCH_BYTES: usize = 32 << 20;
 const MOST_BATCH_ROWS: usize = 1 << 17;
 const FILES_AT_ONCE: usize = 256;
-const BYTES_A_SCORE: usize = 3 * size_of::<((u32, u64), f64)>();
+const BYTES_A_SCORE: usize = 3 * size_of::<((u32, u64), (f64, u32))>();
 
 pub struct Harvest {
     /// Each with a segment that lists it.
     files: Vec<(Arc<str>, u32)>,
     numbers: HashMap<Arc<str>, u32>,
     rows: Vec<HarvestedRow>,
-    /// Those of the hits, by file and position.
-    scores: HashMap<(u32, u64), f64>,
+    /// Those of the hits with their ranks, by file and position.
+    scores: HashMap<(u32, u64), (f64, u32)>,
+    /// Whether each hit has the clip of its rank, and its score only there.
+    has_own_clips: bool,
     /// How many of the rows have been sent.
     sent: usize,
     _memory: Reservation,
@@ -54,21 +56,26 @@ struct HarvestedRow {
 
 impl Harvest {
     /// It has room for so many `rows`, and knows the scores of the `hits` among them.
-    pub fn new(admission: &Admission, hits: &[MinedRow], rows: usize) -> Result<Self> {
+    pub fn new(
+        admission: &Admission,
+        hits: &[MinedRow],
+        rows: usize,
+        has_own_clips: bool,
+    ) -> Result<Self> {
         let _memory = admission
             .reserve(Use::Mined, rows * size_of::<HarvestedRow>() + hits.len() * BYTES_A_SCORE)?;
         let ((files, numbers, scores), rows) = (Default::default(), Vec::with_capacity(rows));
-        let mut harvest = Self { files, numbers, rows, scores, sent: 0, _memory };
-        for MinedRow { row, address, score, .. } in hits {
+        let mut harvest = Self { files, numbers, rows, scores, has_own_clips, sent: 0, _memory };
+        for (MinedRow { row, address, score, .. }, rank) in hits.iter().zip(0..) {
             let file = harvest.number_of(&address.file, row.segment);
-            harvest.scores.extend(score.map(|score| ((file, address.position), score)));
+            harvest.scores.extend(score.map(|score| ((file, address.position), (score, rank))));
         }
         Ok(harvest)
     }
 
     /// The `hits` themselves, in their order.
     pub fn of_hits(admission: &Admission, hits: Vec<MinedRow>) -> Result<Self> {
-        let mut harvest = Self::new(admission, &hits, hits.len())?;
+        let mut harvest = Self::new(admission, &hits, hits.len(), false)?;
         hits.iter().for_each(|hit| harvest.add_hit(hit, 0));
         Ok(harvest)
     }
@@ -159,13 +166,16 @@ impl Harvest {
         let by_address = rows.iter().sorted_unstable_by_key(|row| (row.file, row.position));
         let located = by_address.map(|row| (self.address(row), self.files[row.file as usize].1));
         let fetched = query.fetcher().fetch(located.collect(), query.plan.select.clone()).await?;
-        let hits = rows
-            .iter()
-            .map(|row| hit(self.address(row), self.scores.get(&(row.file, row.position)).copied()));
+        let hits = rows.iter().map(|row| hit(self.address(row), self.score(row)));
         let page = fetched.page(hits.collect(), &query.plan.select, Rest::None)?;
         let batch =
             hits_as_arrow(AnswerBody { hits: page.hits, ..AnswerBody::default() }, page.rows)?;
         Ok(rows_piece(with_clips(batch, plan, rows)?, page.memory)?)
+    }
+
+    fn score(&self, row: &HarvestedRow) -> Option<f64> {
+        let &(score, rank) = self.scores.get(&(row.file, row.position))?;
+        (!self.has_own_clips || rank == row.clip).then_some(score)
     }
 
     fn address(&self, row: &HarvestedRow) -> Address {

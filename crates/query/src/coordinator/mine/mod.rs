@@ -10,6 +10,7 @@ mod harvest;
 mod nearest;
 mod outlet;
 mod plan;
+mod quota;
 mod rankings;
 mod repeating;
 mod steps;

@@ -15,6 +15,7 @@ use lakepin_segment::vector::values;
 use lakepin_separation::{Crew, RankedVector, Separation, Slot, VectorSlots};
 
 use super::MinedRow;
+use super::quota::{Quota, too_deep};
 use super::repeating::Among;
 use super::steps::Steps;
 use super::unread::Unread;
@@ -46,6 +47,7 @@ struct RescoredRow {
     score: f64,
     address: Address,
     row: RowId,
+    /// Its value of `distinct_by`, or the number that the quota has given its value.
     group: Option<u64>,
     /// Where the vector waits, if it is needed again.
     slot: Slot,
@@ -62,6 +64,7 @@ struct Descent<'a> {
     /// The values of `distinct_by` whose best row has been ranked.
     groups: HashSet<u64>,
     separation: Option<Separation>,
+    quota: Option<Quota>,
     among: Option<&'a Among>,
     hits: Vec<RescoredRow>,
     /// After each few thousand rows, how many had been ranked and how many of them were kept.
@@ -69,12 +72,13 @@ struct Descent<'a> {
     memory: Vec<Reservation>,
 }
 
-/// The first `limit` hits that lie at least `separation` apart, and are `among` some rows. `note` hears how many there are so far.
+/// The first `limit` hits that lie at least `separation` apart, keep to a `quota`, and are `among` some rows.
+/// `note` hears how many there are so far.
 pub async fn first(
     steps: &Steps<'_>,
     aim: &Aim,
     limit: usize,
-    separation: Option<f64>,
+    (separation, quota): (Option<f64>, Option<Quota>),
     among: Option<&Among>,
     note: impl Fn(usize),
 ) -> Result<Vec<MinedRow>> {
@@ -100,13 +104,15 @@ pub async fn first(
         waiting,
         groups,
         separation,
+        quota,
         among,
         hits,
         history,
         memory,
     };
     while descent.hits.len() < limit && descent.unread.frontier() < f64::INFINITY {
-        let slice = descent.next_slice().await?;
+        let mut slice = descent.next_slice().await?;
+        descent.drop_full_values(&mut slice).await?;
         steps.run("vectors", descent.score(slice)).await?;
         steps.run("separation", descent.settle(&note)).await?;
     }
@@ -127,7 +133,9 @@ impl Descent<'_> {
     }
 
     fn passes_over_rows(&self) -> bool {
-        self.separation.is_some() || self.steps.query.plan.distinct_by.is_some()
+        self.separation.is_some()
+            || self.quota.is_some()
+            || self.steps.query.plan.distinct_by.is_some()
     }
 
     /// How many more rows of the ranking will hold the missing hits, if they go on as its later half so far did.
@@ -154,7 +162,9 @@ impl Descent<'_> {
             let is_blind = self.ranked() == 0 && self.passes_over_rows() || self.among.is_some();
             let rows = if is_blind { FIRST_LISTED * self.limit } else { 2 * needed };
             self.cover(Unread::most_held(rows)).await?;
-            steps.run("within", self.unread.sweep(steps, self.aim, rows)).await?;
+            steps
+                .run("within", self.unread.sweep(steps, self.aim, self.quota.as_ref(), rows))
+                .await?;
             self.drop_beaten();
         }
         // The slice takes each row that may score below the likely score of the last that is needed.
@@ -176,6 +186,20 @@ impl Descent<'_> {
                 .is_none_or(|rows| rows.get(&**file).is_some_and(|it| it.contains(&near.position)))
         };
         self.unread.listed.retain(|row| may_lead(row.1.group) && is_among(row));
+    }
+
+    /// Gives the rows of a `slice` their values under the quota, and spares the reads of those whose values are full.
+    async fn drop_full_values(&mut self, slice: &mut Vec<RowWithFile>) -> Result<()> {
+        let ranked = self.ranked() + slice.len();
+        let Some(quota) = &mut self.quota else { return Ok(()) };
+        let rows = slice.iter().map(|(_, near)| near.row).collect();
+        let mut values = quota.values_of(self.steps, rows).await?.into_iter();
+        slice.retain_mut(|(_, near)| {
+            near.group = values.next();
+            !near.group.is_some_and(|value| quota.passes_over(value))
+        });
+        self.history.push((ranked - slice.len(), self.hits.len()));
+        Ok(())
     }
 
     /// Reads the true vectors of a `slice`.
@@ -247,18 +271,45 @@ impl Descent<'_> {
         Ok(())
     }
 
-    /// Those of the ranking's next `rows` that lead their groups, and lie apart from all earlier hits.
+    /// Those of the ranking's next `rows` that their groups have room for, and that lie apart from all earlier hits.
     fn kept_of(
         &mut self,
         rows: impl Iterator<Item = RescoredRow>,
     ) -> std::io::Result<Vec<RescoredRow>> {
-        let leads = |row: &RescoredRow| row.group.is_none_or(|group| self.groups.insert(group));
-        let (mut rows, beaten): (Vec<_>, Vec<_>) = rows.partition(leads);
-        if let Some(separation) = &mut self.separation {
-            beaten.iter().for_each(|row| separation.shelf().free(row.slot));
-            let offers = rows.iter().map(|it| RankedVector { slot: it.slot, place: it.row.into() });
-            let mut verdicts = separation.keep(&offers.collect_vec())?.into_iter();
-            rows.retain(|_| verdicts.next() == Some(true));
+        let (mut kept, mut offered, mut open_values) = (Vec::new(), Vec::new(), HashSet::default());
+        for row in rows {
+            // Whether a value is full may depend on which of its offered rows lie apart.
+            if let (Some(quota), Some(value)) = (&self.quota, row.group)
+                && quota.is_full(value)
+                && open_values.contains(&value)
+            {
+                kept.extend(self.apart(std::mem::take(&mut offered))?);
+                open_values.clear();
+            }
+            let has_room = row.group.is_none_or(|group| match &mut self.quota {
+                Some(quota) => quota.takes(group),
+                None => self.groups.insert(group),
+            });
+            if has_room {
+                open_values.extend(row.group);
+                offered.push(row);
+            } else if let Some(separation) = &mut self.separation {
+                separation.shelf().free(row.slot);
+            }
+        }
+        kept.extend(self.apart(offered)?);
+        Ok(kept)
+    }
+
+    /// Those of `rows` that lie apart from all earlier hits. The others leave the quota again.
+    fn apart(&mut self, mut rows: Vec<RescoredRow>) -> std::io::Result<Vec<RescoredRow>> {
+        let Some(separation) = &mut self.separation else { return Ok(rows) };
+        let offers = rows.iter().map(|it| RankedVector { slot: it.slot, place: it.row.into() });
+        let mut verdicts = separation.keep(&offers.collect_vec())?.into_iter();
+        for near in rows.extract_if(.., |_| verdicts.next() != Some(true)) {
+            if let (Some(quota), Some(value)) = (&mut self.quota, near.group) {
+                quota.give_back(value);
+            }
         }
         Ok(rows)
     }
@@ -277,13 +328,6 @@ impl Descent<'_> {
 
 fn nearer(a: &RescoredRow, b: &RescoredRow) -> Ordering {
     a.score.total_cmp(&b.score).then_with(|| a.address.cmp(&b.address))
-}
-
-fn too_deep(hits: usize) -> QueryError {
-    ErrorCode::TooLarge.because(format!(
-        "the first {MINED_DEPTH} rows of the ranking hold only {hits} hits: lower `limit` or \
-         `min_separation`"
-    ))
 }
 
 fn no_disk(cause: std::io::Error) -> QueryError {

@@ -1,6 +1,8 @@
 //! Checks what `mine` adds to a search, and binds its names to fields.
 
-use lakepin_segment::filter::{ValueReach, check_single_valued, column_type, resolve_indexed};
+use std::ops::RangeInclusive;
+
+use lakepin_segment::filter::{Key, ValueReach, check_single_valued, column_type, resolve_indexed};
 use lakepin_segment::vector::Metric;
 use lakepin_separation::Separation;
 
@@ -20,13 +22,17 @@ const WORKING_BYTES_A_HIT: usize = 256;
 pub struct MinePlan {
     /// Above zero.
     pub separation: Option<f64>,
+    /// A column, and the most hits for each of its values.
+    pub per: Option<(i32, u64)>,
     pub window: Option<WindowPlan>,
 }
 
 pub struct WindowPlan {
     pub by: i32,
     pub order: i32,
-    pub reach: ValueReach,
+    /// How far it reaches back and ahead, if at all.
+    reaches: [Option<ValueReach>; 2],
+    pub merges: bool,
 }
 
 /// The hits that a request wants.
@@ -38,7 +44,7 @@ pub fn checked_limit(search: &SearchRequest) -> Result<usize> {
 }
 
 impl MinePlan {
-    pub fn new(Mining { min_separation, window, .. }: &Mining, query: &Query) -> Result<Self> {
+    pub fn new(Mining { min_separation, per, window, .. }: &Mining, query: &Query) -> Result<Self> {
         let refusal = match (min_separation, &query.plan.ranking) {
             (None, _) => None,
             (Some(..0.0), _) => Some("it is a distance, from 0 up"),
@@ -51,7 +57,12 @@ impl MinePlan {
             return Err(bad("min_separation", cause));
         }
         let window = window.as_ref().map(|window| WindowPlan::new(window, query)).transpose()?;
-        Ok(Self { separation: min_separation.filter(|least| *least > 0.0), window })
+        let per = per.iter().map(|(name, most)| Ok((scalar("per", name, query)?, *most))).next();
+        Ok(Self {
+            separation: min_separation.filter(|least| *least > 0.0),
+            per: per.transpose()?,
+            window,
+        })
     }
 
     /// The memory that so many `hits` take while they are found.
@@ -69,17 +80,36 @@ impl MinePlan {
 }
 
 impl WindowPlan {
-    fn new(ClipWindow { by, order, around }: &ClipWindow, query: &Query) -> Result<Self> {
-        let (schema, columns) = (query.dispatch.view.schema(), query.dispatch.view.columns());
-        let scalar = |part, name| {
-            resolve_indexed(name, schema, &columns.filters)
-                .and_then(|field| check_single_valued(schema, field).map(|()| field))
-                .map_err(|cause| bad(part, cause))
+    fn new(window: &ClipWindow, query: &Query) -> Result<Self> {
+        let ClipWindow { by, order, around, before, after, merge } = window;
+        let (by, order) = (scalar("window.by", by, query)?, scalar("window.order", order, query)?);
+        let kind = column_type(query.dispatch.view.schema(), order)
+            .ok_or_else(|| bad("window.order", "it has no type"))?;
+        let reach = |side: &Option<String>| {
+            let reach = side.as_ref().or(around.as_ref()).map(|it| lakepin_sql::reach(it, &kind));
+            reach.transpose().map_err(|cause| bad("window", cause))
         };
-        let (by, order) = (scalar("window.by", by)?, scalar("window.order", order)?);
-        let kind =
-            column_type(schema, order).ok_or_else(|| bad("window.order", "it has no type"))?;
-        let reach = lakepin_sql::reach(around, &kind).map_err(|cause| bad("window", cause))?;
-        Ok(Self { by, order, reach })
+        Ok(Self {
+            by,
+            order,
+            reaches: [reach(before)?, reach(after)?],
+            merges: merge.unwrap_or(true),
+        })
     }
+
+    /// The keys of `order` in the window of a hit that has `key`.
+    pub fn around(&self, key: &Key) -> Option<RangeInclusive<i128>> {
+        let &Key::Number(own) = key else { return None };
+        let [back, ahead] =
+            self.reaches.map(|reach| reach.map_or(Some(own..=own), |it| it.around(key)));
+        Some(*back?.start()..=*ahead?.end())
+    }
+}
+
+/// The filter column `name`, which has one value a row.
+fn scalar(part: &str, name: &str, query: &Query) -> Result<i32> {
+    let (schema, columns) = (query.dispatch.view.schema(), query.dispatch.view.columns());
+    resolve_indexed(name, schema, &columns.filters)
+        .and_then(|field| check_single_valued(schema, field).map(|()| field))
+        .map_err(|cause| bad(part, cause))
 }

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::outlet::Outlet;
 use super::plan::MinePlan;
+use super::quota::{Quota, too_deep};
 use super::repeating::Among;
 use super::steps::Steps;
 use super::{MinedRow, nearest};
@@ -16,10 +17,13 @@ use crate::coordinator::fusion::{fused_score, ranked_by_words};
 use crate::coordinator::page::Rest;
 use crate::coordinator::plan::{RankBy, VectorPlan};
 use crate::failure::Result;
+use crate::limits::MINED_DEPTH;
 use crate::protocol::{Matching, Order, RankedRow};
 
 /// Each node sends so many rows of an exact ranking at a time.
 const PAGE_ROWS: usize = 1 << 15;
+/// A page has room for so many times the rows that were passed over before it.
+const PAGE_GROWTH: usize = 4;
 
 /// The query's hits, best first.
 pub async fn hits(
@@ -30,14 +34,22 @@ pub async fn hits(
 ) -> Result<Vec<MinedRow>> {
     let (searched, note) = (&steps.query.plan, |hits| outlet.note_hits(hits));
     let (matching, limit) = (&searched.matching, searched.limit);
+    let quota = plan.per.map(Quota::new);
     match &searched.ranking {
         RankBy::Nearest(vector) => {
-            nearest::first(steps, &aim(steps, vector).await?, limit, plan.separation, among, note)
-                .await
+            nearest::first(
+                steps,
+                &aim(steps, vector).await?,
+                limit,
+                (plan.separation, quota),
+                among,
+                note,
+            )
+            .await
         }
         RankBy::Fusion(vector) => fused(steps, &aim(steps, vector).await?, limit, note).await,
-        RankBy::Bm25 => ordered(steps, matching, None, limit, note).await,
-        RankBy::Sorted(order) => ordered(steps, matching, Some(order), limit, note).await,
+        RankBy::Bm25 => ordered(steps, matching, None, limit, quota, note).await,
+        RankBy::Sorted(order) => ordered(steps, matching, Some(order), limit, quota, note).await,
     }
 }
 
@@ -58,25 +70,32 @@ async fn ordered(
     matching: &Matching,
     order: Option<&Order>,
     limit: usize,
+    mut quota: Option<Quota>,
     note: impl Fn(usize),
 ) -> Result<Vec<MinedRow>> {
     let (mut hits, mut files, mut rest) =
         (Vec::new(), HashSet::default(), Rest::Next(Box::default()));
+    let mut passed = 0;
     while let Rest::Next(progress) = rest
         && hits.len() < limit
     {
-        let page = || {
-            steps.query.exact().ordered_rows(
-                matching,
-                order,
-                &progress,
-                PAGE_ROWS.min(limit - hits.len()),
-                None,
-            )
-        };
-        let ranked;
+        if passed + hits.len() >= MINED_DEPTH {
+            return Err(too_deep(hits.len()).into());
+        }
+        let narrowed = quota.as_ref().map(|quota| quota.narrowing(matching.clone()));
+        let (matching, missing) = (narrowed.as_ref().unwrap_or(matching), limit - hits.len());
+        let rows = PAGE_ROWS.min(missing + PAGE_GROWTH * passed);
+        let page = || steps.query.exact().ordered_rows(matching, order, &progress, rows, None);
+        let mut ranked;
         (ranked, rest) = steps.run("rank", steps.patiently(page)).await?;
-        for RankedRow { row, mut place, group, .. } in ranked {
+        if let Some(quota) = &mut quota {
+            let mut values =
+                quota.values_of(steps, ranked.iter().map(|it| it.row).collect()).await?.into_iter();
+            passed += ranked.len();
+            ranked.retain(|_| values.next().is_some_and(|value| quota.takes(value)));
+            passed -= ranked.len();
+        }
+        for RankedRow { row, mut place, group, .. } in ranked.into_iter().take(missing) {
             share_name(&mut files, &mut place.address.file);
             hits.push(MinedRow { row, score: place.key.score(), address: place.address, group });
         }
@@ -106,8 +125,9 @@ async fn fused(
     let depth = window.max(limit);
     let _memory =
         query.dispatch.node.admission.reserve(Use::Mined, 4 * depth * size_of::<(u64, Ranks)>())?;
-    let by_vector = nearest::first(steps, aim, depth, None, None, |hits| note(hits / 2)).await?;
-    let by_text = ordered(steps, &ranked_by_words(&query.plan, aim), None, depth, |hits| {
+    let by_vector =
+        nearest::first(steps, aim, depth, (None, None), None, |hits| note(hits / 2)).await?;
+    let by_text = ordered(steps, &ranked_by_words(&query.plan, aim), None, depth, None, |hits| {
         note((depth + hits) / 2)
     })
     .await?;

@@ -57,7 +57,9 @@ impl Repeat {
         let is_approximate = vector.is_some() && !search.exact && !search.has_max_distance();
         let earlier = search.reading.as_ref().and_then(|it| Found::parse(it.note(Note::Hits)?));
         let mut repeat = is_approximate.then(|| Self {
-            fields: digest(&asked) ^ search.since.as_ref().map_or(0, |it| digest(&it.key)),
+            fields: digest(&asked)
+                ^ search.since.as_ref().map_or(0, |it| digest(&it.key))
+                ^ mining.per.iter().next().map_or(0, |per| digest(&per)),
             is_fused: rank.is_some(),
             earlier,
             among: None,
@@ -71,8 +73,8 @@ impl Repeat {
         let of_file = |(file, positions): (_, Vec<_>)| (file, positions.into_iter().collect());
         own.among = Some(among.into_iter().map(of_file).collect());
         vector.max_distance = Some(earlier.worst_score + earlier.worst_score.abs() * ROUNDING);
-        // The earlier hits met these two, and no others will pass `check`.
-        (search.distinct_by, mining.min_separation) = (None, None);
+        // The earlier hits met these three, and no others will pass `check`.
+        (search.distinct_by, mining.min_separation, mining.per) = Default::default();
         Ok(repeat)
     }
 

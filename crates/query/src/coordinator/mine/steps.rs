@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use lakepin_segment::RowSet;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::NO_DEADLINE;
@@ -12,7 +14,13 @@ use crate::coordinator::dispatch::Dispatch;
 use crate::coordinator::query::Query;
 use crate::coordinator::trace::{Trace, ms};
 use crate::failure::{Failure, Result};
+use crate::protocol::mining::MineTask;
+use crate::protocol::{Matching, SegmentTask};
 
+/// One call names about so many hits or clips.
+pub const NAMED_AT_ONCE: usize = 1 << 16;
+/// So many bytes of a key count as one of those.
+pub const BYTES_A_NAME: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Steps<'a> {
@@ -51,6 +59,33 @@ impl<'a> Steps<'a> {
             outcome
         };
         ticket.run_here(Box::pin(watched)).await
+    }
+
+    /// What some `segments` answer in one step, or else all that may have a `matching` row.
+    pub async fn ask<T: DeserializeOwned + Send>(
+        &self,
+        name: &str,
+        segments: Option<RowSet>,
+        matching: Matching,
+        task: MineTask,
+    ) -> Result<Vec<T>> {
+        let (query, task) = (self.query, SegmentTask::Mine(task.into()));
+        let step = async {
+            let segments = match segments {
+                Some(segments) => segments,
+                None => query.directory().segments_matching(&matching).await,
+            };
+            let ask = || {
+                query.dispatch.ask::<Vec<T>>(
+                    fastrand::u64(..),
+                    &segments,
+                    matching.clone(),
+                    task.clone(),
+                )
+            };
+            self.patiently(ask).await
+        };
+        Ok(self.run(name, step).await?.into_iter().flat_map(|(_, items)| items).collect())
     }
 
     /// Tries a part of a step again after a failure that may pass, since so much work depends on it.

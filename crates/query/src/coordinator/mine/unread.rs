@@ -6,6 +6,7 @@ use std::ops::Range;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 
+use super::quota::Quota;
 use super::steps::Steps;
 use crate::coordinator::aim::Aim;
 use crate::failure::Result;
@@ -60,9 +61,17 @@ impl Unread {
     }
 
     /// Lists about so many `rows` more, by one sweep of all codes.
-    pub async fn sweep(&mut self, steps: &Steps<'_>, aim: &Aim, rows: usize) -> Result<()> {
+    pub async fn sweep(
+        &mut self,
+        steps: &Steps<'_>,
+        aim: &Aim,
+        quota: Option<&Quota>,
+        rows: usize,
+    ) -> Result<()> {
         let (query, depth) = (steps.query, Self::most_held(rows) / 2);
-        let (matching, sweep) = (&query.plan.ranked_by_vector().for_aim(Some(aim)), aim.sweep());
+        let ranked = query.plan.ranked_by_vector().for_aim(Some(aim));
+        let matching = &quota.into_iter().fold(ranked, |ranked, quota| quota.narrowing(ranked));
+        let sweep = aim.sweep();
         let segments = &query.directory().segments_matching(matching).await;
         let after = if let End::At(mark) = self.end { Some(mark) } else { None };
         let ask = |shares, until, most| {
