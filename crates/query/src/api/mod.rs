@@ -14,7 +14,6 @@ mod query_request;
 mod reading;
 mod request;
 mod sides;
-mod since;
 mod status;
 mod time;
 
@@ -36,8 +35,7 @@ pub use request::{
     Combine, Priority, Rank, Sample, SearchRequest, SnapshotChoice, SnapshotId, TextMode,
     TextSearch, VectorSearch, Weights,
 };
-pub use sides::{SideNames, SideSnapshot, SideSnapshots, sides_to_repeat};
-pub use since::Since;
+pub use sides::{SideNames, SideSnapshot, SideSnapshots, Since, sides_to_repeat};
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,
 };
