@@ -108,5 +108,5 @@ A model that wrote none of this [has checked them](checking-the-changed-tests.md
 - The groups of a large cluster are as they were, and a thousand processes have not been run again.
 - The simulation has the cost of taking in a copy, but not yet that of decoding pages.
 - At 80% of the peak, bursts of costly queries still lift the simulated p99 over 400 ms with some seeds. Seed 9845 did so between two of these changes. Sides may make that likelier, since a costly query falls on half of the nodes, but the rate was not measured.
-- Three of 1,000 simulated schedules miss a bound, each with several nodes that are ten times slower ([H74](bugs/H74-three-schedules-miss-their-bounds.md)). That is a higher share than before.
+- Three of 1,000 simulated schedules missed a bound, each with several nodes that are ten times slower. That [was fixed later](bugs/H74-three-schedules-miss-their-bounds.md#both-owners-are-ten-times-slower-fixed).
 - `serving` is no smaller yet.

@@ -46,6 +46,21 @@ Seed 8169 has no such test. It now keeps its bounds, also with 21 other streams,
 
 A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries.
 
-**Since the owners [take turns](../taking-turns.md),** the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, so its test now has to pass on 50 of them. `the_same_holds_with_every_stream` begins with the one that misses. It is expected to fail, as the other two tests still are. 
-Of the first 1,000 schedules, three now miss, which is a higher share than the nine of 10,000 before. In seeds 442, 448 and 714, two or three nodes are ten times slower, and 54 to 63% of the queries fail in the worst 3 s, where half may.
-The likely cause is that no third node takes over from two owners that are slow but alive. That was not traced, and the other 9,000 schedules were not run.
+## Both owners are ten times slower (fixed)
+
+Once the owners [took turns](../taking-turns.md), three of the first 1,000 schedules missed: seeds 442, 448 and 714. Those were no chances, since 31 of 36 other streams missed too.
+In each, both owners of a few segments are ten times slower or away, and half of all queries need one of those segments. No third node was asked, and none was allowed to read the store, however long a living owner's queue was.
+
+An owner whose queue is longer than a cold call now counts for neither rule. A mere overload does not reach that, since admission keeps queues a tenth as long. Each figure sums twelve streams of each seed.
+
+| Option | Failed queries | Worst share in 3 s |
+|---|---|---|
+| Before | 52,486 | 0.83 |
+| A third node is asked, and copies in idle time | 33,586 | 0.78 |
+| It may also read the store. Chosen | 6,912 | 0.19 |
+| The same from a queue of 100 ms, which needs another constant | 4,569 | 0.16 |
+
+All of the first 1,000 schedules now pass, with a worst share of 0.32. The other 9,000 were not run, and nor were real processes with two slow owners.
+`most_queries_are_answered_while_both_owners_of_a_segment_are_ten_times_slower` and a unit test of the router hold this.
+
+Before this, the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, and a test expected that. None of its 1,741 streams misses now, so it was deleted. Nothing was aimed at that cause, and the test of 50 streams stays.

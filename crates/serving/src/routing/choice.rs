@@ -1,7 +1,7 @@
 //! Chooses the node to ask about each item: the owner whose turn it is, unless another is clearly quicker.
 //!
-//! Only the first two nodes of a route that can answer from a copy are compared, unless the hosts of both keep
-//! stopping them. So while both owners live, nobody else is asked, and no queue makes a call cost more.
+//! Only the first two nodes of a route that can answer from a copy are compared, unless both are unsteady or
+//! slower than the store. So while both owners are well, nobody else is asked, and no overload makes a call cost more.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -81,6 +81,11 @@ impl View<'_> {
         self.router.was_absent(node, self.now) || self.delay(node) >= ABSENT
     }
 
+    /// Whether its queue is longer than a cold call. Admission keeps a mere overload's far shorter.
+    fn is_crawling(&self, node: NodeId) -> bool {
+        self.router.delay(node, self.now) >= COLD
+    }
+
     /// Whether it is surely away, and not just swamped.
     fn is_lost(&self, node: NodeId) -> bool {
         self.router.was_absent(node, self.now)
@@ -142,6 +147,7 @@ struct Delays {
     least: Duration,
     unsteadiness: Duration,
     is_away: bool,
+    is_crawling: bool,
     is_lost: bool,
 }
 
@@ -185,7 +191,7 @@ impl<'a> Chooser<'a> {
             }
             let (lack, is_tried) =
                 (view.router.lack(node, id, view.now), limits.tried.contains(&node));
-            let Delays { presumed, shown, least, unsteadiness, is_away, is_lost } =
+            let Delays { presumed, shown, least, unsteadiness, is_away, is_crawling, is_lost } =
                 self.delays_of(node);
             let is_unlikely =
                 best.is_some() && to_beat < Some(COLD) && !routes.is_likely_warm(item, node);
@@ -195,8 +201,8 @@ impl<'a> Chooser<'a> {
             let has_failed = is_tried && limits.to_beat.is_none();
             if lack.is_none() && !is_lost && !has_failed && replica != Some((rank, node)) {
                 let is_steady = unsteadiness <= BUSY || !self.are_cores_to_spare;
-                (warm_nodes, is_any_sound) =
-                    (warm_nodes + 1, is_any_sound || is_steady && !is_away && !is_tried);
+                warm_nodes += 1;
+                is_any_sound |= is_steady && !is_away && !is_crawling && !is_tried;
             }
             let stands_in = match lack {
                 _ if is_tried => continue,
@@ -245,6 +251,7 @@ impl<'a> Chooser<'a> {
             let may_be_swamped = queue > CROWDED && !view.is_lost(owner);
             !has_failed
                 && (may_be_swamped || !view.is_away(owner))
+                && !view.is_crawling(owner)
                 && view.router.lack(owner, routes.id(item), view.now).is_none()
         };
         let is_stranger = rank >= OWNERS || !routes.is_likely_warm(item, node);
@@ -308,6 +315,7 @@ impl<'a> Chooser<'a> {
                 least: if is_outdated { known } else { shown.max(known) },
                 unsteadiness: router.unsteadiness(node, *now),
                 is_away: view.is_away(node),
+                is_crawling: view.is_crawling(node),
                 is_lost: view.is_lost(node),
             }
         };

@@ -139,6 +139,20 @@ fn nobody_reads_the_store_in_place_of_busy_owners_that_have_only_just_fallen_sil
     }
 }
 
+/// H74.
+#[test]
+fn an_idle_node_reads_the_store_in_place_of_owners_that_are_slower_than_that() {
+    let only_owners_are_warm =
+        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
+    for (queues_ms, expected) in [([200, 200], 1), ([900, 200], 2), ([900, 900], 3)] {
+        let mut rig = Rig::new();
+        for (port, ms) in (0..60).flat_map(|_| (1..).zip(queues_ms).chain([(3, 0), (4, 0)])) {
+            rig.router.note_delay(node(port), Duration::from_millis(ms), rig.now);
+        }
+        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [expected]);
+    }
+}
+
 #[test]
 fn only_the_cold_items_move_on_and_the_next_round_remembers() {
     let mut rig = Rig::new();
