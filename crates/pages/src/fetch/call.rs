@@ -278,8 +278,7 @@ impl<'a> FetchCall<'a> {
         purpose: Purpose,
         tab: &mut Tab<'_>,
     ) -> Parsed<Vec<oneshot::Receiver<KeptPages>>> {
-        let Fetcher { limits, shelf, page_loads, joining, races, .. } = self.fetcher;
-        let urgent_loads = self.fetcher.urgent_loads.as_ref().filter(|_| purpose == Purpose::Rows);
+        let Fetcher { limits, shelf, page_loads, urgent_loads, joining, races, .. } = self.fetcher;
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
         // the others that joined.
@@ -291,7 +290,7 @@ impl<'a> FetchCall<'a> {
                 continue;
             }
             let id = want.column.page_id(want.page);
-            let urgent = urgent_loads.and_then(|loads| loads.get(id));
+            let urgent = urgent_loads.as_ref().and_then(|loads| loads.get(id));
             let (flight, pilot) = urgent.map_or_else(|| page_loads.join(id), |it| (it, None));
             pilot
                 .into_iter()

@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use lakepin_blocks::{Block, Cache, ObjectId, ObjectWriter, Reads, Weight, from_bytes, to_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::piece::{Packer, unpack};
+use super::piece::{Packer, Packing, unpack};
 use crate::error::{Fault, Parsed};
 use crate::format::{Cells, Codec, Leaf, PageCursor, RowReader, StoredPage};
 use crate::map::ChunkPages;
@@ -65,12 +65,18 @@ impl Weight for Pieces {
 /// The fetches' view of a node's cache.
 pub struct CacheView {
     pub cache: Arc<dyn Cache>,
+    /// Whether the disk has ever lacked room for what the node owns.
+    pub lacks_room: AtomicBool,
     misses: AtomicU32,
 }
 
 impl CacheView {
     pub fn new(cache: Arc<dyn Cache>) -> Self {
-        Self { cache, misses: AtomicU32::new(0) }
+        Self { cache, lacks_room: AtomicBool::new(false), misses: AtomicU32::new(0) }
+    }
+
+    fn packing(&self) -> Packing {
+        if self.lacks_room.load(Relaxed) { Packing::Tight } else { Packing::Quick }
     }
 
     /// Whether to keep a page that a fetch had to load.
@@ -94,7 +100,8 @@ impl CacheView {
             move || Ok(pages.next())
         };
         let rows_each = rows_a_piece(leaf, rows, from_start())?;
-        let pieces: Vec<_> = cut(leaf, rows, rows_each, from_start()).collect::<Parsed<_>>()?;
+        let pieces = cut(leaf, self.packing(), rows, rows_each, from_start());
+        let pieces: Vec<_> = pieces.collect::<Parsed<_>>()?;
         let directory = Pieces::new(rows_each, pieces.iter().map(Vec::len))?;
         Ok(self.keep(id, &directory, pieces).end)
     }
@@ -112,7 +119,8 @@ impl CacheView {
             move || slices.next_slice()
         };
         let rows_each = rows_a_piece(leaf, rows, from_start())?;
-        let pieces = || cut(leaf, rows, rows_each, from_start());
+        let packing = self.packing();
+        let pieces = || cut(leaf, packing, rows, rows_each, from_start());
         let lengths: Vec<_> = pieces().map(|piece| Ok(piece?.len())).collect::<Parsed<_>>()?;
         Ok(self.keep(id, &Pieces::new(rows_each, lengths)?, pieces().map_while(Result::ok)).end)
     }
@@ -245,12 +253,13 @@ fn rows_a_piece(
 /// The `rows` of some pages, in packed pieces.
 fn cut(
     leaf: Leaf,
+    packing: Packing,
     rows: u32,
     rows_each: u32,
     mut next_page: impl FnMut() -> Parsed<Option<PageCursor>>,
 ) -> impl Iterator<Item = Parsed<Vec<u8>>> {
     let (mut reader, mut piece) = (RowReader::new(leaf), Cells::default());
-    let mut packer = Packer::new(leaf);
+    let mut packer = Packer::new(leaf, packing);
     (0..rows).step_by(rows_each as usize).map(move |start| {
         piece.runs.clear();
         piece.values.clear();

@@ -10,6 +10,7 @@ mod want;
 mod wave;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::ArrayRef;
 use lakepin_blocks::{Cache, Joining, ObjectId};
@@ -91,7 +92,7 @@ pub struct Fetcher {
     reads_store: bool,
     keeps_rows: bool,
     page_loads: Arc<Flights<LoadedPage>>,
-    /// Those of more urgent work, which a fetch of rows joins too.
+    /// Those of more urgent work, which it joins too.
     urgent_loads: Option<Arc<Flights<LoadedPage>>>,
     sifts: Arc<Sifts>,
     chunk_maps: Arc<Flights<Arc<ChunkPages>>>,
@@ -163,6 +164,11 @@ impl Fetcher {
     /// take the room of many short columns, and spare a query no more reads than one of those.
     pub fn short_of_room(self) -> Self {
         Self { warmed_row_bytes: SHORT_ROW_BYTES, ..self }
+    }
+
+    /// Has it and all its clones pack narrow columns more tightly from now on, and more slowly.
+    pub fn note_lack_of_room(&self) {
+        self.shelf.lacks_room.store(true, Relaxed);
     }
 
     /// The same fetcher, whose fetches fail where they would have to read the store.

@@ -14,47 +14,62 @@ use crate::format::bits::{take, take_prefixed, varint, zigzag};
 use crate::format::{Cells, Codec, Leaf, LevelRun, PageCursor, Physical, Values};
 
 /// Part of the name of every kept page, since the disk outlives the process.
-pub const LAYOUT: u32 = 2;
+pub const LAYOUT: u32 = 3;
 /// A shorter piece is not worth a start of the decompressor.
 const COMPRESSED_FROM_BYTES: usize = 64;
+
+/// How pieces are compressed.
+#[derive(Clone, Copy)]
+pub enum Packing {
+    /// By LZ4.
+    Quick,
+    /// By zstd. Texts then take a third less room, and four times as long to pack and to read.
+    Tight,
+}
 
 /// Packs one piece after another.
 pub struct Packer {
     leaf: Leaf,
-    zstd: zstd::bulk::Compressor<'static>,
+    zstd: Option<zstd::bulk::Compressor<'static>>,
+    body: Vec<u8>,
 }
 
 impl Packer {
-    pub fn new(leaf: Leaf) -> Self {
-        Self { leaf, zstd: zstd::bulk::Compressor::new(1).expect("zstd has this level") }
+    pub fn new(leaf: Leaf, packing: Packing) -> Self {
+        let zstd = || zstd::bulk::Compressor::new(1).expect("zstd has this level");
+        Self { leaf, zstd: matches!(packing, Packing::Tight).then(zstd), body: Vec::new() }
     }
 
-    /// The runs and the values, after their length if they are compressed, and otherwise after a 0.
+    /// The codec and the length of the runs and the values, and then those.
     pub fn pack(&mut self, Cells { runs, values }: &Cells) -> Parsed<Vec<u8>> {
-        let mut body = to_bytes(&(runs, values.len()));
-        match self.leaf.physical {
-            Physical::Int32 => put_steps::<4>(values, &mut body),
-            Physical::Int64 => put_steps::<8>(values, &mut body),
-            Physical::Bytes => put_endings(values, &mut body)?,
+        let Self { leaf, zstd, body } = self;
+        body.clear();
+        body.extend(to_bytes(&(runs, values.len())));
+        match leaf.physical {
+            Physical::Int32 => put_steps::<4>(values, body),
+            Physical::Int64 => put_steps::<8>(values, body),
+            Physical::Bytes => put_endings(values, body)?,
             _ => body.extend_from_slice(values),
         }
+        let packed = |codec: Codec, bytes: &[u8]| [&to_bytes(&(codec, body.len())), bytes].concat();
         if body.len() >= COMPRESSED_FROM_BYTES {
-            let compressed = self.zstd.compress(&body).map_err(Fault::malformed)?;
+            let (codec, compressed) = match zstd {
+                Some(zstd) => (Codec::Zstd, zstd.compress(body).map_err(Fault::malformed)?),
+                None => (Codec::Lz4Raw, lz4_flex::compress(body)),
+            };
             if compressed.len() < body.len() - body.len() / 8 {
-                return Ok([to_bytes(&body.len()), compressed].concat());
+                return Ok(packed(codec, &compressed));
             }
         }
-        Ok([to_bytes(&0_usize), body].concat())
+        Ok(packed(Codec::None, body))
     }
 }
 
 /// The rows of a `packed` piece.
 pub fn unpack(leaf: Leaf, packed: &Bytes) -> Parsed<PageCursor> {
-    let mut rest = &**packed;
-    let body = match varint(&mut rest)? {
-        0 => packed.slice_ref(rest),
-        len => Codec::Zstd.decompress(packed.slice_ref(rest), len as usize)?,
-    };
+    let ((codec, len), rest): ((Codec, usize), _) =
+        take_from_bytes(packed).map_err(Fault::malformed)?;
+    let body = codec.decompress(packed.slice_ref(rest), len)?;
     let ((runs, len), rest): ((Vec<LevelRun>, usize), _) =
         take_from_bytes(&body).map_err(Fault::malformed)?;
     let plain = match leaf.physical {
@@ -127,7 +142,7 @@ mod tests {
     use super::*;
     use crate::format::{Meaning, RowReader};
 
-    /// Checks that the `values` come back, and returns their packed size.
+    /// Checks that the `values` come back, and returns their size in the larger packing.
     fn round_trip(physical: Physical, values: Vec<Vec<u8>>) -> usize {
         let leaf = Leaf { physical, meaning: Meaning::Plain, max_repetition: 0, max_definition: 0 };
         let prefixed = |value: &Vec<u8>| match physical {
@@ -137,11 +152,14 @@ mod tests {
         let count = values.len() as u32;
         let runs = vec![LevelRun { repetition: 0, definition: 0, count }];
         let cells = Cells { runs, values: values.iter().flat_map(prefixed).collect() };
-        let packed = Bytes::from(Packer::new(leaf).pack(&cells).unwrap());
-        let (mut piece, mut read) = (Some(unpack(leaf, &packed).unwrap()), Cells::default());
-        RowReader::new(leaf).read(0..count, &mut read, || Ok(piece.take())).unwrap();
-        assert_eq!(read, cells);
-        packed.len()
+        let size = |packing| {
+            let packed = Bytes::from(Packer::new(leaf, packing).pack(&cells).unwrap());
+            let (mut piece, mut read) = (Some(unpack(leaf, &packed).unwrap()), Cells::default());
+            RowReader::new(leaf).read(0..count, &mut read, || Ok(piece.take())).unwrap();
+            assert_eq!(read, cells);
+            packed.len()
+        };
+        size(Packing::Quick).max(size(Packing::Tight))
     }
 
     #[test]

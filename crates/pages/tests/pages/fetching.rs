@@ -104,6 +104,25 @@ async fn a_long_text_is_warmed_only_where_there_is_room() {
 }
 
 #[tokio::test]
+async fn texts_take_less_room_once_that_is_lacking() {
+    let rng = &mut Rng::with_seed(0);
+    let texts = (0..ROWS).map(|_| (0..40).map(|_| rng.digit(10)).collect::<String>());
+    let (schema, batch) = table(vec![Arc::new(StringArray::from_iter_values(texts)) as ArrayRef]);
+    let file = TestFile::write(&batch, small_pages(false)).await;
+    let texts = (&every_field(&schema), batch.columns());
+    let (_, map) = file.scan(texts.0, None).await.unwrap();
+    let [roomy, cramped] = [(); 2].map(|()| Fetcher::new(Arc::<UnboundedCache>::default()));
+    cramped.clone().note_lack_of_room();
+    let mut sizes = Vec::new();
+    for fetcher in [roomy, cramped] {
+        let pages = fetcher.warm(file.mapped(&map), texts.0).await.unwrap().pages;
+        sizes.push(pages.iter().map(|(_, bytes)| bytes).sum::<u64>());
+        assert_eq!(file.check_fetch(&fetcher, &map, texts, &[0, 2999]).await, FetchCost::default());
+    }
+    assert!(3 * sizes[1] < 2 * sizes[0], "{sizes:?}");
+}
+
+#[tokio::test]
 async fn pictures_are_sifted_from_huge_pages_in_small_reads() {
     use parquet::basic::{Compression, Encoding};
     use parquet::file::properties::WriterVersion::{PARQUET_1_0, PARQUET_2_0};

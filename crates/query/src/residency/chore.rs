@@ -47,6 +47,20 @@ pub struct Copied {
     pub can_wait: bool,
 }
 
+/// Those that copy narrow columns. Many segments can have the same file, and all who use one of these
+/// share each page's load.
+pub struct Fetchers {
+    /// That of the light queries.
+    pub prompt: Fetcher,
+    patient: Fetcher,
+}
+
+impl Fetchers {
+    pub fn new(prompt: Fetcher) -> Self {
+        Self { patient: prompt.in_background(cores::chore_threads()), prompt }
+    }
+}
+
 impl Missing {
     pub fn job(&self) -> ResidencyJob<ChoreKey> {
         let at_once = |lane: Lane, count: &usize| lane.width().min(*count) as u64;
@@ -73,7 +87,11 @@ impl Missing {
 
     /// Does the chore. A long one gets a thread of low priority, so that no call waits behind it,
     /// unless queries are already suffering for lack of it.
-    pub fn start(self, fetcher: &Fetcher, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
+    pub fn start(
+        self,
+        fetchers: &Fetchers,
+        sources: Arc<Sources>,
+    ) -> BoxFuture<'static, Result<()>> {
         let is_short = matches!(
             self.chore,
             Chore::Mount(_, Part::Segment(..) | Part::LiveRows { .. }, _)
@@ -81,12 +99,12 @@ impl Missing {
                 | Chore::MountPageMaps(..)
         );
         match is_short || self.urgency == Urgency::Missed {
-            true => self.fetch(fetcher, sources),
-            false => cores::run_chore(self.fetch(fetcher, sources)).boxed(),
+            true => self.fetch(fetchers, sources),
+            false => cores::run_chore(self.fetch(fetchers, sources)).boxed(),
         }
     }
 
-    fn fetch(self, fetcher: &Fetcher, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
+    fn fetch(self, fetchers: &Fetchers, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
         let urgency = self.urgency;
         match self.chore {
             Chore::Mount(objects, part, copies) => Box::pin(async move {
@@ -110,11 +128,7 @@ impl Missing {
             Chore::LoadSigns(signs) => signs.load().boxed(),
             Chore::MountPageMaps(files, _) => files.mount_page_maps(sources, urgency).boxed(),
             Chore::CopyColumns(files, count, Copied { projection, is_short_of_room, can_wait }) => {
-                let fetcher = if can_wait {
-                    fetcher.in_background(cores::chore_threads())
-                } else {
-                    fetcher.clone()
-                };
+                let fetcher = if can_wait { &fetchers.patient } else { &fetchers.prompt }.clone();
                 let fetcher = if is_short_of_room { fetcher.short_of_room() } else { fetcher };
                 files.copy_columns(fetcher, projection, count, sources, urgency).boxed()
             }

@@ -89,7 +89,8 @@ impl HeldFiles {
                 !role.is_future() && old_lists.as_ref().is_some_and(|old| !old.contains(&id));
             let (files, has_moved) =
                 known.remove(&id).unwrap_or_else(|| (new(), !is_new && !role.is_future()));
-            let can_wait = role > Role::StandsIn;
+            // Queries come to both owners of new files at once, and share the loads that do not wait.
+            let can_wait = role > Role::StandsIn && (has_moved || role.is_future());
             let role = if role < Role::JoinsIn { Role::Answers } else { Role::StandsBy };
             let (urgency, column_bytes) =
                 (Urgency::of(false, is_new), files.column_bytes(self.bytes_per_row));

@@ -81,22 +81,26 @@ impl SegmentSigns {
         self.segment.vectors()
     }
 
-    /// Reads the segment's copy from end to end. That is the fastest way to its signs, and leaves
-    /// the rest in the page cache, if that has room.
+    /// Where the page cache lacks the segment's copy, it is read from end to end. That is the fastest way to
+    /// its signs, and leaves the rest in the page cache, if that has room.
     pub async fn load(self: Arc<Self>) -> Result<()> {
         let (objects, &SegmentEntry { segment, row_map, .. }) = (&self.objects, &self.entry);
         let layers = Mutex::new(self.parts().map(FirstLayer::new).collect_vec());
+        let extend = |reads: &Reads, end| {
+            let mut layers = layers.lock();
+            let mut parts = layers.iter_mut().zip(self.parts());
+            parts.try_for_each(|(layer, part)| layer.extend(reads, segment.id, part, end))
+        };
+        let new_reads = || Reads::new(objects.ranges.cache.clone());
         for end in step_ends(segment) {
+            if extend(&new_reads(), end).is_ok() {
+                tokio::task::yield_now().await;
+                continue;
+            }
             self.read_step(segment, end).await;
-            let reads = &Reads::new(objects.ranges.cache.clone());
-            let extend = || {
-                let mut layers = layers.lock();
-                let mut parts = layers.iter_mut().zip(self.parts());
-                ready(
-                    parts.try_for_each(|(layer, part)| layer.extend(reads, segment.id, part, end)),
-                )
-            };
-            let extended = reads.run(extend, |wave| objects.fetch_wave(reads, wave, drop)).await;
+            let reads = &new_reads();
+            let fetch = |wave| objects.fetch_wave(reads, wave, drop);
+            let extended = reads.run(|| ready(extend(reads, end)), fetch).await;
             extended.inspect_err(|_| objects.note_damage(reads))?;
         }
         let layers = layers.into_inner().into_iter().zip(self.parts());

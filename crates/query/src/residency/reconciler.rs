@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
-use super::chore::{ChoreKey, Missing};
+use super::chore::{ChoreKey, Fetchers, Missing};
 use super::holdings::Holdings;
 use super::share::NodeShare;
 use super::sources::Sources;
@@ -35,7 +35,7 @@ const MOST_KEPT_LINKS: usize = 64;
 pub struct Reconciler {
     cluster: Arc<Cluster>,
     cache: Arc<NodeCache>,
-    fetcher: Fetcher,
+    fetchers: Fetchers,
     sources: Arc<Sources>,
     tables: Vec<Holdings>,
     backlog: Backlog<ChoreKey>,
@@ -55,7 +55,7 @@ impl Reconciler {
             sources: Sources::new(Peers::new(cluster.clone())),
             cluster,
             cache,
-            fetcher,
+            fetchers: Fetchers::new(fetcher),
             tables: Vec::new(),
             backlog: Backlog::default(),
             waiting: HashMap::default(),
@@ -128,6 +128,9 @@ impl Reconciler {
         let with_disk = self.tables.iter_mut().filter(|_| budgets.disk > 0);
         let lacking: u64 = with_disk.map(|table| table.note_lack(&wants, &grants)).sum();
         metrics::gauge!("lakepin_lacking_disk_bytes").set(lacking as f64);
+        if lacking > 0 {
+            self.fetchers.prompt.note_lack_of_room();
+        }
         let (disk_room, mut grants) =
             (room_left(&wants, &grants, budgets.disk), grants.into_iter());
         let parts = wants.iter().zip(grants.clone()).filter(|(it, _)| it.holding == Holding::Part);
@@ -167,7 +170,7 @@ impl Reconciler {
             let missing = self.waiting.remove(&job.key).expect("the backlog has no other jobs");
             self.running.insert(
                 job.key,
-                self.tasks.spawn(missing.start(&self.fetcher, self.sources.clone())),
+                self.tasks.spawn(missing.start(&self.fetchers, self.sources.clone())),
             );
         }
     }
