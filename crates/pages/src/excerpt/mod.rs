@@ -185,6 +185,7 @@ impl Excerpt {
             }
         };
         let (width, start) = (leaf.width()?, start as usize);
+        let mut splices = Vec::from_iter(splice.iter().chain([&body.splice]).map(Splice::reader));
         let plan_row = |&row: &u32| {
             let (runs, values) = recipe.rows.row(row)?;
             let (bytes, selection) = match indices.as_ref().map(|all| all.locate(values.clone())) {
@@ -192,7 +193,7 @@ impl Excerpt {
                 None => (values.start * width..values.end * width, None),
             };
             let mut parts = vec![OutputPart::Base(start + bytes.start..start + bytes.end)];
-            for splice in splice.iter().chain([&body.splice]) {
+            for splice in &mut splices {
                 parts = splice.resolve(parts)?;
             }
             Some(PlannedRow { runs, parts, selection })

@@ -38,8 +38,23 @@ impl OutputPart {
 pub struct Splice(bytes::Bytes);
 
 impl Splice {
-    /// Replaces the ranges of this splice's output among `parts` with what they are made of.
-    pub fn resolve(&self, parts: Vec<OutputPart>) -> Option<Vec<OutputPart>> {
+    pub fn reader(&self) -> SpliceReader<'_> {
+        SpliceReader { splice: self, spans: &self.0, position: 0, base: 0 }
+    }
+}
+
+/// Goes on from the span of the last range, so ascending ranges take one pass together.
+pub struct SpliceReader<'a> {
+    splice: &'a Splice,
+    /// Those that are left, the first of which starts at these places in the output and the base.
+    spans: &'a [u8],
+    position: usize,
+    base: usize,
+}
+
+impl SpliceReader<'_> {
+    /// Replaces the ranges of the splice's output among `parts` with what they are made of.
+    pub fn resolve(&mut self, parts: Vec<OutputPart>) -> Option<Vec<OutputPart>> {
         let mut resolved = Vec::with_capacity(parts.len());
         for part in parts {
             match part {
@@ -50,10 +65,13 @@ impl Splice {
         Some(resolved)
     }
 
-    fn resolve_range(&self, mut wanted: Range<usize>, out: &mut Vec<OutputPart>) -> Option<()> {
-        let mut input = &*self.0;
-        let (mut position, mut base) = (0, 0);
+    fn resolve_range(&mut self, mut wanted: Range<usize>, out: &mut Vec<OutputPart>) -> Option<()> {
+        if wanted.start < self.position {
+            *self = self.splice.reader();
+        }
+        let Self { spans: mut input, mut position, mut base, .. } = *self;
         while !wanted.is_empty() {
+            (self.spans, self.position, self.base) = (input, position, base);
             let head = varint(&mut input).ok()?;
             let (kind, len) = (head & 3, (head >> 2) as u32 as usize);
             if kind == ELSEWHERE_IN_BASE {

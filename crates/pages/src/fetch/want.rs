@@ -37,7 +37,9 @@ pub struct Want {
     pub page: usize,
     /// Counted from the page's first row.
     rows: Vec<u32>,
-    /// One for each row of a wide column, and one for all the rows of a narrow one.
+    /// Whether each row may come from the cache's memory or from an excerpt.
+    is_by_row: bool,
+    /// One for each row then, and otherwise one for all.
     found: Vec<Option<Arc<Cells>>>,
     /// How to read the missing rows without the rest of the page.
     excerpt: Option<Excerpt>,
@@ -47,8 +49,11 @@ pub struct Want {
 
 impl Want {
     pub fn new(slot: usize, column: OpenChunk, page: usize, rows: Vec<u32>) -> Self {
-        let found = vec![None; if column.is_wide { rows.len() } else { 1 }];
-        Self { slot, column, page, rows, found, excerpt: None, is_huge: false }
+        let page_rows = column.pages.rows_of(page, column.rows).len();
+        let is_swept = !column.keeps_rows && rows.len() * WHOLE_PAGE_SPEED as usize > page_rows;
+        let is_by_row = column.is_wide && !is_swept;
+        let found = vec![None; if is_by_row { rows.len() } else { 1 }];
+        Self { slot, column, page, rows, is_by_row, found, excerpt: None, is_huge: false }
     }
 
     pub fn row_count(&self) -> usize {
@@ -79,6 +84,8 @@ impl Want {
         if !is_wide {
             self.found[0] =
                 shelf.rows(reads, self.column.page_id(self.page), leaf, &self.rows).map(Arc::new);
+        }
+        if !self.is_by_row {
             return;
         }
         self.found = self.rows.iter().map(|&row| self.hot_row(shelf, row)).collect();
@@ -139,7 +146,7 @@ impl Want {
             reader.read(row..row + 1, out, || Ok(pages.next()))?;
             tab.add(out.values.len() - bytes_before)
         };
-        if !self.column.is_wide {
+        if !self.is_by_row {
             let mut found = Cells::default();
             self.rows.iter().try_for_each(|&row| read(row, &mut found))?;
             self.found[0] = Some(Arc::new(found));
@@ -171,7 +178,7 @@ impl Want {
     }
 
     fn missing_rows(&self) -> Vec<u32> {
-        match self.column.is_wide {
+        match self.is_by_row {
             true => self.missing().map(|index| self.rows[index]).collect(),
             false => self.rows.clone(),
         }

@@ -172,7 +172,9 @@ impl TestFile {
         let (batch, map) = self.scan(projection, None).await.unwrap();
         assert_eq!(batch.columns(), without_ids(expected));
         let all: Vec<u64> = (0..map.rows()).collect();
-        self.check_fetch(&uncached(), &map, (projection, expected), &all).await;
+        for fetcher in [uncached(), uncached().reading_once()] {
+            self.check_fetch(&fetcher, &map, (projection, expected), &all).await;
+        }
         map
     }
 }

@@ -23,10 +23,12 @@ use crate::mount::PartKind;
 use crate::packed_rows::PackedRows;
 use crate::protocol::{Call, FileRows, Selection};
 
-/// These bound the size of a reply, and the store reads that one query has under way.
+/// These bound the store reads that one query has under way.
 const ROWS_PER_ROUND: usize = 1024;
 const ROUNDS_AT_ONCE: usize = 10;
 const LIGHT_ROWS: usize = 256;
+/// A row that follows another this closely shares its reads.
+const NEAR_ROWS: u64 = 16;
 
 /// The routes to some data files, each of which is that of a segment that lists it.
 struct FileRoutes {
@@ -68,7 +70,7 @@ impl RowFetcher<'_> {
         let (examples, others): (Vec<_>, Vec<_>) = addresses
             .into_iter()
             .partition(|(address, _)| self.dispatch.rules.may_skip && self.is_example(address));
-        let rounds = [&examples, &others].map(|rows| rows.chunks(ROWS_PER_ROUND));
+        let rounds = [&examples, &others].map(|rows| rounds_of(rows));
         let rounds = rounds.into_iter().flatten().collect_vec();
         let share = ROW_BYTES / rounds.len().clamp(1, ROUNDS_AT_ONCE);
         let round = |addresses| {
@@ -165,6 +167,18 @@ impl RowFetcher<'_> {
     }
 }
 
+/// Cuts sorted `rows` into rounds. Those of long runs are longer, so that they all run at once and share pages.
+fn rounds_of(mut rows: &[Located]) -> impl Iterator<Item = &[Located]> {
+    let longest = ROWS_PER_ROUND.max(rows.len().div_ceil(ROUNDS_AT_ONCE));
+    let is_near = |(a, _): &Located, (b, _): &Located| {
+        a.file == b.file && a.position.abs_diff(b.position) <= NEAR_ROWS
+    };
+    std::iter::from_fn(move || {
+        let runs = rows[..longest.min(rows.len())].chunk_by(is_near).take(ROWS_PER_ROUND);
+        rows.split_off(..runs.map(<[_]>::len).sum::<usize>()).filter(|round| !round.is_empty())
+    })
+}
+
 impl Routes for FileRoutes {
     fn id(&self, file: u32) -> ObjectId {
         ObjectId::derived(("files", self.placement.id(self.files[file as usize])))
@@ -200,5 +214,22 @@ impl Routes for FileRoutes {
 
     fn further_nodes(&self, file: u32) -> Vec<NodeId> {
         self.placement.further_nodes(self.files[file as usize])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_fill_only_as_many_rounds_as_run_at_once() {
+        let lengths = |count: u64, step: u64| {
+            let row = |it| (Address { file: "a".into(), position: it * step }, 0);
+            rounds_of(&(0..count).map(row).collect_vec()).map(<[_]>::len).collect_vec()
+        };
+        assert_eq!(lengths(0, 1), [0; 0]);
+        assert_eq!(lengths(2000, 1), [1024, 976]);
+        assert_eq!(lengths(100_000, 3), [10_000; 10]);
+        assert_eq!(lengths(102_400, 100), [1024; 100]);
     }
 }
