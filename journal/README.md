@@ -137,6 +137,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [call-cost](call-cost.md) | The CPU time of a call | Current |
 | [cold-code](cold-code.md) | How the program is linked, since most of a query's code runs on cold caches | Current |
 | [narrow-pieces](narrow-pieces.md) | How narrow columns lie on the cache's disk, and when a full one takes a page | Current |
+| [what-ingest-costs-a-node](what-ingest-costs-a-node.md) | Why a query costs more under ingest, the packing of narrow columns, segments that commits move, and exports | Current |
 | [cpu-a-query](cpu-a-query.md) | Where a query's CPU time goes, once no pass is left | Current |
 | [overload](overload.md) | Lanes and fair shares | Current, but [admission-on-many-nodes](admission-on-many-nodes.md) replaces its signal of overload |
 | [admission-on-many-nodes](admission-on-many-nodes.md) | Admission when every query visits every node | Current |
