@@ -57,4 +57,4 @@ The study's script, with a debug build and one run each. Several runs shared fou
 | `small` | 14 of 990, while a compaction took 11 s to follow | 20 of 152 | 14.4 s | 0 | 15.3 s |
 | `idle` | 0 of 619 | 6 of 100 | | 0 | |
 
-`large` was not run. A first run of `busy` without commits ended when the script's own compaction lost to its writer. The three times of 14 to 16 s come from runs beside a build, and were neither traced nor compared with bb048b95.
+The times of `eager` with commits have since been [traced and cut](bugs/B302-an-expiry-restarts-the-pipeline.md). `large` was not run. A first run of `busy` without commits ended when the script's own compaction lost to its writer. The three times of 14 to 16 s come from runs beside a build, and were neither traced nor compared with bb048b95.

@@ -42,7 +42,7 @@ impl Releaser<'_> {
             Some(root) => sound_header::<Root>(self.site, root).await?,
             None => None,
         };
-        let mut waiting = Vec::new();
+        let (mut waiting, mut batches) = (Vec::new(), Vec::new());
         loop {
             let mut rider = None;
             // The versions on the way to a head wait for it, and take none of its turns.
@@ -70,10 +70,15 @@ impl Releaser<'_> {
             let has_older = rider.is_some() || versions.iter().any(|one| !one.was_head);
             let current = current.filter(|root| Some(root) != served.as_ref());
             versions.splice(..0, rider.iter_mut().flat_map(|older| older.versions.drain(..)));
-            let batches: Vec<_> = versions.iter().flat_map(|one| one.batches.clone()).collect();
+            batches.extend(versions.iter().flat_map(|one| one.batches.clone()));
 
             if current.is_some() || has_older {
-                let after = self.commit(versions, current.as_ref(), replaces).await?;
+                let is_too_late = || current.iter().any(|it| self.publisher.is_too_late_for(it));
+                let after = match self.commit(versions, current.as_ref(), replaces).await {
+                    // The later versions still hold, and rest on these batches.
+                    Err(Error::Outdated(_)) if is_too_late() => continue,
+                    after => after?,
+                };
                 if current.is_some() {
                     replaces = after.current.map(|entry| entry.root);
                     served = current;
@@ -82,6 +87,7 @@ impl Releaser<'_> {
             } else if state.error.as_ref().is_some_and(|e| e.definition == index.definition().id) {
                 self.publisher.report_error(None).await?;
             }
+            let batches = std::mem::take(&mut batches);
             tokio::spawn(async move { join_all(batches.iter().map(|batch| batch.close())).await });
         }
     }

@@ -85,6 +85,11 @@ impl Publisher {
             && !self.recorder.holds_up(&index, root.snapshot_id())
     }
 
+    /// Whether `root` never can, since its snapshot has expired before it was served.
+    pub fn is_too_late_for(&self, root: &Root) -> bool {
+        self.recorder.is_too_late_for(&self.follower.latest(), root.snapshot_id())
+    }
+
     /// Whether this process has long been unable to get a commit through to the catalog.
     pub fn is_stalled(&self) -> bool {
         self.recorder.is_stalled()
