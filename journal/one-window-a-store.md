@@ -56,8 +56,20 @@ These figures are from a shared machine, with a debug build and all processes on
 So sixteen reached 84% of the best, and **missed** the target of 90%. The bytes that they read and wrote need 31 s of the store. Where the rest goes has not been traced.
 With 0.5.0, the new test of sixteen indexers had not ended after 110 s, and had had 49 planners. A build shared its cores.
 
+These runs came after [the probes were made small](bugs/H73-indexers-do-not-back-off.md#the-probes), with a debug build on four cores of their own. Those of sixteen alternated with the build before.
+
+| Store | Indexers | Rows a second | Before | Planners |
+|---|---|---|---|---|
+| 20 MB/s | 1 and 4 | 12,288 and 12,205 | | 1 |
+| 20 MB/s | 16 | 12,195, 10,635 and 12,276 | 11,701 and 11,906 | 1 |
+| 2,000 MB/s | 1 and 4 | 58,301 and 59,231 | | 1 |
+| 2,000 MB/s | 60 | 61,913 | | 1 |
+
+So sixteen reached 99, 87 and 100% of the best, and one run of three **missed** the target. That run moved no more bytes than the others, so the store idled for about 5 s, and why was not traced.
+The build before reached 95 and 97%, so the smaller probes gain no rate that these runs can show. They matter only once uploads are slow. The run of sixty lasted 6 s and was bound by its cores.
+
 On a store of 2,000 MB/s, one indexer took 100,000 rows at 18,400 to 19,900 a second with 0.5.0, and at 21,600 afterwards. Those are three runs each, not alternated, and the two builds differ in more than the window.
-Sixty indexers and a distant store ran only in the simulation.
+A distant store ran only in the simulation.
 
 ## Limits
 
