@@ -269,11 +269,7 @@ vectorised! {
     /// Appends a bit for each of `values`, which is set for a positive sign.
     pub fn put_signs(values: &[f32], out: &mut Vec<u8>) {
         for some in values.as_chunks::<32>().0 {
-            let mut word = 0u32;
-            for (bit, value) in some.iter().enumerate() {
-                word |= (!value.to_bits() >> 31) << bit;
-            }
-            out.extend(word.to_le_bytes());
+            out.extend((!lakepin_segment::vector::kernels::sign_bits(some)).to_le_bytes());
         }
     }
 }

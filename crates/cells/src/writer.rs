@@ -1,6 +1,5 @@
 //! Writes shards: puts entries in the order of their groups, and their sets with them.
 
-use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::ops::Range;
 
@@ -21,8 +20,9 @@ use crate::source::{IncomingEntries, LEFT_OUT};
 use crate::space::Space;
 use crate::tree::Tree;
 
-/// So many sets are put into their new order side by side.
+/// So many sets are put into their new order side by side, and more if they are too small to be worth waking threads for.
 const SETS_AT_ONCE: usize = 32;
+const SET_BYTES_AT_ONCE: usize = 256 << 10;
 
 /// The shards of these `numbers` in a level of so many `shards_a_stripe`, as new objects. They get the
 /// entries that `sources` have for their groups.
@@ -32,10 +32,16 @@ pub fn write_shards(
     shards_a_stripe: u32,
     numbers: Range<u32>,
 ) -> Result<Vec<(ObjectRef, Bytes)>> {
-    let mut sets: BTreeMap<&Name, Vec<(usize, &[u8])>> = BTreeMap::new();
+    let mut pieces = Vec::new();
     for (index, source) in sources.iter().enumerate() {
-        source.sets.iter().for_each(|(name, set)| sets.entry(name).or_default().push((index, set)));
+        pieces.extend(source.sets.iter().map(|(name, set)| (name, (index, &set[..]))));
     }
+    pieces.sort_by_key(|(name, _)| *name);
+    let (names, pieces): (Vec<&Name>, Vec<_>) = pieces.into_iter().unzip();
+    let mut rest = &pieces[..];
+    let mut sets = names
+        .chunk_by(|a, b| a == b)
+        .map(|same| (same[0], rest.split_off(..same.len()).expect("each name has its piece")));
     let mut writers = numbers
         .clone()
         .map(|number| ShardAssembler::new(tree.groups_of_shard(shards_a_stripe, number)))
@@ -46,8 +52,18 @@ pub fn write_shards(
 
     let outliers = sources.iter().map(|source| &source.outliers[..]).enumerate();
     let outliers = places.deal(&outliers.filter(|(_, set)| !set.is_empty()).collect_vec())?.0;
-    for some in &sets.into_iter().chunks(SETS_AT_ONCE) {
-        let (names, pieces): (Vec<&Name>, Vec<_>) = some.unzip();
+    loop {
+        let (mut names, mut pieces, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while (names.len() < SETS_AT_ONCE || bytes < SET_BYTES_AT_ONCE)
+            && let Some((name, own)) = sets.next()
+        {
+            bytes += own.iter().map(|(_, set)| set.len()).sum::<usize>();
+            names.push(name);
+            pieces.push(own);
+        }
+        if names.is_empty() {
+            break;
+        }
         let dealt: Vec<_> =
             pieces.par_iter().map(|pieces| places.deal(pieces)).collect::<Result<_>>()?;
         for (name, (lists, rows_a_cell)) in names.into_iter().zip(dealt) {

@@ -295,24 +295,24 @@ impl SegmentBuilder {
             )));
         }
         self.rows += rows as u32;
-        let vectors = || {
-            self.vectors.iter_mut().try_for_each(|(input, builder)| {
-                builder.push(&batch[input.index]).map_err(|error| input.blame(error))
-            })
-        };
-        let others = || {
-            for (input, builder) in &mut self.texts {
-                builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
-            }
-            self.filters.iter_mut().try_for_each(|(input, builder)| {
-                builder.push(&batch[input.index]).map_err(|error| input.blame(error))
-            })
-        };
-        let (vectors, others) = rayon::join(vectors, others);
+        for (input, builder) in &mut self.vectors {
+            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+        }
+        for (input, builder) in &mut self.texts {
+            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+        }
+        for (input, builder) in &mut self.filters {
+            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+        }
         if let Some((_, first)) = self.vectors.first_mut() {
             first.write_finished(&mut self.out);
         }
-        vectors.and(others)
+        Ok(())
+    }
+
+    /// Whether pushing so many more `rows` may cluster vectors. Only that uses rayon's threads.
+    pub fn may_cluster(&self, rows: usize) -> bool {
+        self.vectors.iter().any(|(_, builder)| builder.may_cluster(rows))
     }
 
     /// Takes out the next piece of the object, if at least so many `bytes` of it are ready.

@@ -6,7 +6,9 @@
 
 use fastrand::Rng;
 use itertools::{Itertools, izip};
-use lakepin_segment::vector::kernels::{FlatRows, byte_products, dot, hadamard, quantise};
+use lakepin_segment::vector::kernels::{
+    FlatRows, byte_products, dot, hadamard_of_products, quantise,
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -88,8 +90,7 @@ pub fn random_signs(rng: &mut Rng, count: usize) -> Vec<f32> {
 
 /// A random rotation: the `signs`, and then a Walsh-Hadamard transform.
 pub fn turn(values: &mut [f32], signs: &[f32]) {
-    values.iter_mut().zip(signs).for_each(|(value, sign)| *value *= sign);
-    hadamard(values);
+    hadamard_of_products(values, signs);
 }
 
 /// Rows at one byte a value, so that products are the same on every processor.

@@ -3,15 +3,17 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Block, Error, ObjectRef, ObjectWriter, Reads, Result, to_bytes, varint};
 use lakepin_segment::DictionaryWriter;
 use lakepin_segment::text::Class;
 
-use super::sequence::SequenceWriter;
-use super::spans::{RowSpan, SetWriter};
+use super::sequence::{SequenceWriter, StoredSequence, Unpacker};
+use super::spans::{Moving, RowSpan, SetWriter};
 use super::{
-    ColumnPostings, MOST_RUN_ROWS, PostingsHead, PostingsReader, SegmentPostings, WordLists,
+    ColumnPostings, MOST_RUN_ROWS, PostingsHead, PostingsReader, SegmentPostings,
+    take_band_and_count,
 };
 
 /// Builds a run's postings. It holds all of its inputs, packed, until it finishes.
@@ -124,17 +126,17 @@ fn merge(sources: &mut [MergedColumn], segments: usize, out: &mut ObjectWriter) 
             _ => a.is_err(),
         })
         .peekable();
-    let (mut words, mut set) = (DictionaryWriter::default(), SetWriter::default());
+    let (mut words, mut joiner) = (DictionaryWriter::default(), ListJoiner::default());
+    let mut holders = Vec::new();
     while let Some(first) = entries.next() {
         let (word, index, entry) = first?;
         let same = entries.peeking_take_while(|it| it.as_ref().is_ok_and(|it| it.0 == word));
-        let holders = [(index, entry)].into_iter().chain(same.flatten().map(|it| (it.1, it.2)));
-        let decode = |(index, entry): (usize, bytes::Bytes)| {
-            Ok((&sources[index], WordLists::decode(&entry, sources[index].moves.len())?))
-        };
-        let entry = merge_word(&holders.map(decode).collect::<Result<Vec<_>>>()?, &mut set, out)?;
+        holders.clear();
+        holders.push((&sources[index], entry));
+        holders.extend(same.flatten().map(|(_, index, entry)| (&sources[index], entry)));
+        let entry = joiner.write_word(&holders, out)?;
         if !entry.is_empty() {
-            words.push(&word, &entry, out);
+            words.push(&word, entry, out);
         }
     }
     let head = PostingsHead { starts, bands, words: words.finish(out) };
@@ -208,28 +210,45 @@ fn merge_band(
     Ok((class, starts, heads))
 }
 
-/// Writes a word's lists, and returns its entry.
-fn merge_word(
-    holders: &[(&MergedColumn, WordLists)],
-    set: &mut SetWriter,
-    out: &mut ObjectWriter,
-) -> Result<Vec<u8>> {
-    let lists = holders.iter().flat_map(|(source, lists)| {
-        lists.0.iter().map(move |it| ((source.moves[it.band].0, Reverse(it.count)), source, it))
-    });
-    let mut entry = Vec::new();
-    for parts in lists.sorted_by_key(|it| it.0).as_slice().chunk_by(|a, b| a.0 == b.0) {
-        for (_, source, list) in parts {
-            let mut rows = source.reader().cursor(&list.rows);
-            for &(kept, start) in &source.moves[list.band].1 {
-                set.copy(&mut rows, kept, start.wrapping_sub(kept.start), out)?;
+/// Joins the lists of one word after another, reusing its buffers.
+#[derive(Default)]
+struct ListJoiner {
+    unpacker: Unpacker,
+    set: SetWriter,
+    entry: Vec<u8>,
+}
+
+impl ListJoiner {
+    /// Writes the lists of a word that has these entries in its `holders`, and returns its own.
+    fn write_word(
+        &mut self,
+        holders: &[(&MergedColumn, Bytes)],
+        out: &mut ObjectWriter,
+    ) -> Result<&[u8]> {
+        let Self { unpacker, set, entry } = self;
+        let mut lists = Vec::with_capacity(holders.iter().map(|it| it.0.moves.len()).sum());
+        for (source, bytes) in holders {
+            let bytes = &mut &bytes[..];
+            while !bytes.is_empty() {
+                let (band, count) = take_band_and_count(bytes, source.moves.len())?;
+                let (band, moves) = &source.moves[band];
+                lists.push(((*band, Reverse(count)), source, moves, StoredSequence::take(bytes)?));
             }
         }
-        if !set.is_empty() {
-            let (band, Reverse(count)) = parts[0].0;
-            [band as u64, count.into()].into_iter().for_each(|it| varint::put(&mut entry, it));
-            set.finish(&mut entry, out);
+        lists.sort_by_key(|it| it.0);
+        entry.clear();
+        for parts in lists.chunk_by(|a, b| a.0 == b.0) {
+            for (_, source, moves, rows) in parts.iter().filter(|it| !it.2.is_empty()) {
+                let (moving, place) =
+                    (&mut Moving::new(moves), (&*source.input.reads, source.postings.object));
+                unpacker.for_each_group(rows, place, |numbers| set.copy(numbers, moving, out))?;
+            }
+            if !set.is_empty() {
+                let (band, Reverse(count)) = parts[0].0;
+                [band as u64, count.into()].into_iter().for_each(|it| varint::put(entry, it));
+                set.finish(entry, out);
+            }
         }
+        Ok(entry)
     }
-    Ok(entry)
 }

@@ -173,10 +173,7 @@ impl WordLists {
     fn decode(mut bytes: &[u8], bands: usize) -> Result<Self> {
         let (bytes, mut lists) = (&mut bytes, Vec::new());
         while !bytes.is_empty() {
-            let (band, count) = (take_u32(bytes)? as usize, take_u32(bytes)?);
-            if band >= bands {
-                return Err(Error::corrupt("a word's postings name a band that the run lacks"));
-            }
+            let (band, count) = take_band_and_count(bytes, bands)?;
             lists.push(BandList { band, count, rows: Sequence::take(bytes, LIST_VOLUME_PAGES)? });
         }
         Ok(Self(lists))
@@ -186,6 +183,13 @@ impl WordLists {
         let from = &self.0[self.0.partition_point(|list| list.band < band)..];
         &from[..from.partition_point(|list| list.band == band)]
     }
+}
+
+/// Removes what precedes a list in a word's entry, in a column of so many `bands`.
+fn take_band_and_count(bytes: &mut &[u8], bands: usize) -> Result<(usize, u32)> {
+    let (band, count) = (take_u32(bytes)? as usize, take_u32(bytes)?);
+    let unknown = || Error::corrupt("a word's postings name a band that the run lacks");
+    (band < bands).then_some((band, count)).ok_or_else(unknown)
 }
 
 impl Weight for WordLists {

@@ -17,6 +17,68 @@ const PAGE: usize = PAGE_GROUPS * GROUP;
 const HEAD_BYTES: usize = 5;
 const MOST_INLINE: usize = 2 * GROUP;
 
+/// What [`SequenceWriter::finish`] gave, for a reader that goes through the numbers once.
+pub struct StoredSequence<'a> {
+    len: u32,
+    /// The last number of each page, and its block.
+    pages: Vec<(u32, Block)>,
+    inline: Option<&'a [u8]>,
+}
+
+impl<'a> StoredSequence<'a> {
+    /// Removes one from the front of `bytes`.
+    pub fn take(bytes: &mut &'a [u8]) -> Result<Self> {
+        let mut stored = Self { len: take_u32(bytes)?, pages: Vec::new(), inline: None };
+        if stored.len as usize > MOST_INLINE {
+            let mut offset = varint::take(bytes)?;
+            for _ in 0..(stored.len as usize).div_ceil(PAGE) {
+                let (last, block) = (take_u32(bytes)?, Block { offset, len: take_u32(bytes)? });
+                offset = block.range().end;
+                stored.pages.push((last, block));
+            }
+        } else if stored.len > 0 {
+            let page_bytes = varint::take(bytes)?;
+            stored.inline = Some(varint::take_bytes(bytes, page_bytes)?);
+        }
+        Ok(stored)
+    }
+}
+
+/// Unpacks one stored sequence after another, reusing its buffers.
+pub struct Unpacker {
+    volume: Volume,
+    values: [u32; GROUP],
+}
+
+impl Default for Unpacker {
+    fn default() -> Self {
+        Self { volume: Volume::default(), values: [0; _] }
+    }
+}
+
+impl Unpacker {
+    /// Visits the numbers of `stored`, a group at a time. Its whole `object` must be at hand.
+    pub fn for_each_group(
+        &mut self,
+        stored: &StoredSequence,
+        (reads, object): (&Reads, ObjectId),
+        mut visit: impl FnMut(&[u32]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut before, mut left) = (0, stored.len as usize);
+        let mut unpack = |page: &[u8]| {
+            self.volume.fill(before, left, &[page])?;
+            for group in 0..self.volume.groups.len() - 1 {
+                before = self.volume.unpack(group, &mut self.values);
+                visit(&self.values[..left.min(GROUP)])?;
+                left = left.saturating_sub(GROUP);
+            }
+            Ok(())
+        };
+        stored.inline.into_iter().try_for_each(&mut unpack)?;
+        stored.pages.iter().try_for_each(|(_, block)| unpack(&reads.bytes(object, *block)?))
+    }
+}
+
 /// Locates the pages of a sequence.
 #[derive(Default)]
 pub struct Sequence {
@@ -32,20 +94,15 @@ impl Sequence {
     /// Reads what [`SequenceWriter::finish`] gave. Larger volumes take fewer look-ups in the cache, and
     /// longer to read.
     pub fn take(bytes: &mut &[u8], volume_pages: usize) -> Result<Self> {
-        let len = take_u32(bytes)?;
-        let mut sequence = Self { len, volume_pages, ..Self::default() };
-        if len as usize > MOST_INLINE {
-            let mut offset = varint::take(bytes)?;
-            for page in 0..(len as usize).div_ceil(PAGE) {
-                sequence.lasts.truncate(page / volume_pages);
-                sequence.lasts.push(take_u32(bytes)?);
-                let block = Block { offset, len: take_u32(bytes)? };
-                offset = block.range().end;
-                sequence.pages.push(block);
-            }
-        } else if len > 0 {
-            let page_bytes = varint::take(bytes)?;
-            let volume = Volume::of(0, len as usize, &[varint::take_bytes(bytes, page_bytes)?])?;
+        let stored = StoredSequence::take(bytes)?;
+        let mut sequence = Self { len: stored.len, volume_pages, ..Self::default() };
+        for (page, &(last, block)) in stored.pages.iter().enumerate() {
+            sequence.lasts.truncate(page / volume_pages);
+            sequence.lasts.push(last);
+            sequence.pages.push(block);
+        }
+        if let Some(page) = stored.inline {
+            let volume = Volume::of(0, stored.len as usize, &[page])?;
             sequence.lasts.push(volume.last());
             sequence.inline = Some(volume.into());
         }
@@ -110,6 +167,7 @@ pub fn take_u32(bytes: &mut &[u8]) -> Result<u32> {
     u32::try_from(varint::take(bytes)?).map_err(Error::corrupt)
 }
 
+#[derive(Default)]
 pub struct Volume {
     /// For each group, the number before it and where it starts in `packed`. Then the same for the end.
     groups: Vec<(u32, u32)>,
@@ -122,9 +180,18 @@ pub struct Volume {
 impl Volume {
     /// The sequence has `left` numbers from the first of `pages` on.
     fn of(before: u32, left: usize, pages: &[&[u8]]) -> Result<Self> {
+        let mut volume = Self::default();
+        volume.fill(before, left, pages).map(|()| volume)
+    }
+
+    /// The same in place of what it holds.
+    fn fill(&mut self, before: u32, left: usize, pages: &[&[u8]]) -> Result<()> {
+        let Self { groups, packed, .. } = self;
         let count = left.div_ceil(GROUP).min(pages.len() * PAGE_GROUPS);
-        let mut groups = Vec::with_capacity(count + 1);
-        let mut packed = Vec::with_capacity(pages.iter().map(|page| page.len()).sum());
+        groups.clear();
+        groups.reserve_exact(count + 1);
+        packed.clear();
+        packed.reserve_exact(pages.iter().map(|page| page.len()).sum());
         groups.push((before, 0));
         for mut page in pages.iter().copied() {
             let count = PAGE_GROUPS.min(count + 1 - groups.len());
@@ -142,8 +209,9 @@ impl Volume {
             packed.extend_from_slice(page);
             packed.resize(end, 0);
         }
-        let groups_a_number = count as f32 / groups[count].0.wrapping_sub(before) as f32;
-        Ok(Self { groups, packed, before, groups_a_number })
+        self.groups_a_number = count as f32 / groups[count].0.wrapping_sub(before) as f32;
+        self.before = before;
+        Ok(())
     }
 
     pub fn last(&self) -> u32 {

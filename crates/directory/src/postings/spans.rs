@@ -98,6 +98,20 @@ pub fn sifted<const INSIDE: bool>(
     Ok(part)
 }
 
+/// How far the copying of a set has come.
+pub struct Moving<'a> {
+    /// The ascending spans of its rows that are kept, each with the new number of its first.
+    moves: &'a [(RowSpan, u32)],
+    /// The row after the last that was copied.
+    next: u32,
+}
+
+impl<'a> Moving<'a> {
+    pub fn new(moves: &'a [(RowSpan, u32)]) -> Self {
+        Self { moves, next: 0 }
+    }
+}
+
 /// Writes one set after another.
 #[derive(Default)]
 pub struct SetWriter {
@@ -122,35 +136,43 @@ impl SetWriter {
         self.finish(head, out);
     }
 
-    /// Adds those of some `rows` that are in `set`, with `shift` added to each. They then lie beyond all
-    /// earlier ones.
+    /// Adds the rows of the next `numbers` of another set, as `moving` numbers them. They then lie beyond
+    /// all earlier ones.
     pub fn copy(
         &mut self,
-        set: &mut PostingCursor,
-        RowSpan { mut start, end }: RowSpan,
-        shift: u32,
+        mut numbers: &[u32],
+        Moving { moves, next }: &mut Moving,
         out: &mut ObjectWriter,
     ) -> Result<()> {
-        while start < end {
-            let mut numbers = set.seek(2 * start)?;
-            let Some(&number) = numbers.split_off_first() else { break };
-            let first = if number % 2 == 1 { start } else { number / 2 };
-            let last = numbers.first().filter(|next| *next % 2 == 1).unwrap_or(&number) / 2;
-            if first >= end {
-                break;
-            } else if last < first || first < start {
+        let below = |numbers: &[u32], row: u32| match numbers.last() {
+            Some(last) if last / 2 < row => numbers.len(),
+            _ => numbers.partition_point(|number| number / 2 < row),
+        };
+        while let (Some(&number), Some(&(kept, start))) = (numbers.first(), moves.first()) {
+            let (last, shift) = (number / 2, start.wrapping_sub(kept.start));
+            if last < kept.start {
+                numbers = &numbers[below(numbers, kept.start).max(1)..];
+                continue;
+            } else if last < *next {
                 return Err(Error::corrupt("a run's postings do not ascend"));
             }
-            start = end.min(last + 1);
-            self.push(
-                RowSpan { start: first.wrapping_add(shift), end: start.wrapping_add(shift) },
-                out,
-            );
+            let first = if number % 2 == 1 { kept.start.max(*next) } else { last };
+            if first < kept.end {
+                let [start, end] = [first, kept.end.min(last + 1)].map(|it| it.wrapping_add(shift));
+                self.push(RowSpan { start, end }, out);
+            }
+            if last >= kept.end {
+                *moves = &moves[1..];
+                continue;
+            }
+            (numbers, *next) = (&numbers[1..], last + 1);
             // No later span touches the one before it, so their numbers need only be shifted.
-            let later = &numbers[usize::from(last != number / 2)..];
-            let later = &later[..later.partition_point(|number| number / 2 < end)];
-            self.numbers.extend(later, shift << 1, out);
-            start = later.last().map_or(start, |last| start.max(last / 2 + 1));
+            if numbers.first().is_some_and(|number| number % 2 == 0) {
+                let inside;
+                (inside, numbers) = numbers.split_at(below(numbers, kept.end));
+                self.numbers.extend(inside, shift << 1, out);
+                *next = inside.last().map_or(*next, |last| last / 2 + 1);
+            }
         }
         Ok(())
     }
@@ -180,7 +202,7 @@ mod tests {
     use itertools::Itertools;
     use lakepin_blocks::Reads;
 
-    use super::super::sequence::Sequence;
+    use super::super::sequence::{Sequence, StoredSequence, Unpacker};
     use super::*;
 
     #[test]
@@ -210,6 +232,7 @@ mod tests {
             let expected = rows.iter().partition(|row| set.binary_search(row).is_ok());
             assert_eq!((inside, outside), expected);
 
+            let set_head = head;
             // The spans' rows are numbered anew, so those of neighbouring spans meet.
             let stored = |write: &mut dyn FnMut(&mut Vec<u8>, &mut ObjectWriter)| {
                 let (mut head, mut out) = (Vec::new(), ObjectWriter::named(object.id));
@@ -217,11 +240,13 @@ mod tests {
                 (head, out.finish(&()))
             };
             let copied = stored(&mut |head, out| {
-                let (mut from, mut next) = (cursor(), 0u32);
-                for span in &spans {
-                    writer.copy(&mut from, *span, next.wrapping_sub(span.start), out).unwrap();
-                    next += span.end - span.start;
-                }
+                let lens = spans.iter().map(|span| span.end - span.start);
+                let starts = lens.scan(0, |next, len| Some(std::mem::replace(next, *next + len)));
+                let moves = spans.iter().copied().zip(starts).collect_vec();
+                let (from, moving) =
+                    (StoredSequence::take(&mut &set_head[..]).unwrap(), &mut Moving::new(&moves));
+                let copy = |numbers: &[u32]| writer.copy(numbers, moving, out);
+                Unpacker::default().for_each_group(&from, (&reads, object.id), copy).unwrap();
                 writer.finish(head, out);
             });
             let kept = rows.iter().positions(|row| set.binary_search(row).is_ok());

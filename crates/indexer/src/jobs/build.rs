@@ -23,9 +23,6 @@ use crate::plan::matching::FileRow;
 use crate::plan::sizes::text_bytes_of;
 use crate::{Error, Result};
 
-/// The rows of small files are gathered up to this size, since waking the threads that index them has a cost.
-const LEAST_INDEXED_BYTES: usize = 512 << 10;
-
 /// Indexes some rows of some files.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Build {
@@ -72,10 +69,8 @@ impl Build {
                     let left = (taken..positions.len()).take(room);
                     let rows = left.take_while(|row| draft.admit(&lengths, *row)).count();
                     let columns: Vec<_> = columns.iter().map(|c| c.slice(taken, rows)).collect();
-                    draft.take(file, &positions[taken..][..rows], columns);
-                    if draft.waiting_bytes >= LEAST_INDEXED_BYTES {
-                        draft.index_waiting(context, &files)?;
-                    }
+                    let pushed = draft.push(context, file, &positions[taken..][..rows], &columns);
+                    pushed.map_err(|error| error.in_file(&files[file]))?;
                     taken += rows;
                     if rows == room || text_bytes_of(&draft.builder) >= self.text_bytes {
                         drafts.remove(index).finish(context, &files, &mut built).await?;
@@ -149,9 +144,6 @@ struct SegmentDraft {
     /// In order of arrival, as are the fingerprints.
     places: Vec<FileRow>,
     fingerprints: Vec<Fingerprint>,
-    /// The rows that have only their places yet: their file, their number and their columns.
-    waiting: Vec<(usize, usize, Vec<ArrayRef>)>,
-    waiting_bytes: usize,
 }
 
 impl SegmentDraft {
@@ -166,8 +158,6 @@ impl SegmentDraft {
             spill: Spill::default(),
             places: Vec::new(),
             fingerprints: Vec::new(),
-            waiting: Vec::new(),
-            waiting_bytes: 0,
         })
     }
 
@@ -185,41 +175,31 @@ impl SegmentDraft {
         fits
     }
 
-    fn take(&mut self, file: usize, positions: &[u64], columns: Vec<ArrayRef>) {
+    fn push(
+        &mut self,
+        context: &Context<'_>,
+        file: usize,
+        positions: &[u64],
+        columns: &[ArrayRef],
+    ) -> Result<()> {
+        let rows = positions.len();
         self.places.extend(positions.iter().map(|position| (file as u32, *position)));
-        self.waiting_bytes += columns.iter().map(|it| it.get_array_memory_size()).sum::<usize>();
-        self.waiting.push((file, positions.len(), columns));
-    }
-
-    fn index_waiting(&mut self, context: &Context<'_>, files: &[Arc<str>]) -> Result<()> {
-        self.waiting_bytes = 0;
-        // Outside the pool, it would cluster on all cores and at normal priority.
-        context.pool.install(|| {
-            for (file, rows, columns) in std::mem::take(&mut self.waiting) {
-                self.index(rows, &columns).map_err(|error| error.in_file(&files[file]))?;
-            }
-            Ok(())
-        })
-    }
-
-    fn index(&mut self, rows: usize, columns: &[ArrayRef]) -> Result<()> {
-        let (pushed, fingerprints) = rayon::join(
-            || self.builder.push_rows(rows, columns),
-            || fingerprint::of_rows(&self.fields, columns, rows),
-        );
-        pushed?;
-        self.spill.relieve(&mut self.builder)?;
-        self.fingerprints.extend(fingerprints?);
-        Ok(())
+        self.fingerprints.extend(fingerprint::of_rows(&self.fields, columns, rows)?);
+        // Outside the pool, it would cluster on all cores and at normal priority. But waking the pool
+        // for each batch would cost a tenth of the build.
+        match self.builder.may_cluster(rows) {
+            true => context.pool.install(|| self.builder.push_rows(rows, columns))?,
+            false => self.builder.push_rows(rows, columns)?,
+        }
+        self.spill.relieve(&mut self.builder)
     }
 
     async fn finish(
-        mut self,
+        self,
         context: &Context<'_>,
         files: &[Arc<str>],
         built: &mut Built,
     ) -> Result<()> {
-        self.index_waiting(context, files)?;
         let text_bytes = text_bytes_of(&self.builder);
         let segment = context.pool.install(|| self.builder.finish())?;
         let (object, reads) = (segment.object, Reads::of_objects([]));

@@ -119,7 +119,7 @@ impl SupplementSegment {
         while let Some((reader, FilePiece { file, positions, .. })) = readers.next().await {
             let (mut reader, end) = (reader?, u64::from(builder.rows()) + positions.len());
             while let Some((positions, columns)) = reader.next().await? {
-                let pushed = context.pool.install(|| builder.push_rows(positions.len(), &columns));
+                let pushed = builder.push_rows(positions.len(), &columns);
                 pushed.map_err(|error| Error::from(error).in_file(&file.location))?;
                 for (field, column) in fields.iter().zip(columns) {
                     let Some(hashes) = new.get_mut(field) else { continue };
@@ -139,7 +139,7 @@ impl SupplementSegment {
         let (unread, types) =
             ((rows - builder.rows()) as usize, context.projection.schema().fields());
         let nulls = types.iter().map(|it| new_null_array(it.data_type(), unread)).collect_vec();
-        context.pool.install(|| builder.push_rows(unread, &nulls))?;
+        builder.push_rows(unread, &nulls)?;
         new.values_mut().for_each(|hashes| hashes.resize(rows as usize, 0));
         let hashes = self.new_fields.iter().filter_map(|field| new.remove(field)).collect();
         Ok(Some(Scanned { builder, hashes }))

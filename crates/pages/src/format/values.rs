@@ -37,14 +37,10 @@ impl Dictionary {
 
     fn append(&self, width: Option<usize>, indices: &[u32], out: &mut Vec<u8>) -> Parsed<()> {
         let unknown = || Fault::malformed("a page refers to an entry that its dictionary lacks");
-        if width == Some(4) {
-            // Vectors take this path, which is worth a copy of known size.
-            let (entries, _) = self.plain.as_chunks::<4>();
-            out.reserve(indices.len() * 4);
-            for &index in indices {
-                out.extend_from_slice(entries.get(index as usize).ok_or_else(unknown)?);
-            }
-            return Ok(());
+        match width {
+            Some(4) => return self.append_fixed::<4>(indices, out).ok_or_else(unknown),
+            Some(8) => return self.append_fixed::<8>(indices, out).ok_or_else(unknown),
+            _ => {}
         }
         for index in indices.iter().map(|&index| index as usize) {
             let entry = match (width, self.bounds.get(index..index + 2)) {
@@ -56,6 +52,16 @@ impl Dictionary {
             ensure!(out.len() <= MAX_PAGE_BYTES, "a batch of values exceeds 1 GiB");
         }
         Ok(())
+    }
+
+    /// Vectors and most numbers take this path, which is worth a copy of known size.
+    fn append_fixed<const WIDTH: usize>(&self, indices: &[u32], out: &mut Vec<u8>) -> Option<()> {
+        let ((entries, _), start) = (self.plain.as_chunks::<WIDTH>(), out.len());
+        out.resize(start + indices.len() * WIDTH, 0);
+        for (value, &index) in out[start..].as_chunks_mut().0.iter_mut().zip(indices) {
+            *value = *entries.get(index as usize)?;
+        }
+        Some(())
     }
 }
 

@@ -17,6 +17,7 @@ use super::expression::entry_key;
 use super::key::{Key, KeyRef, float_rank};
 use super::layers::{self, Element};
 use super::write::PartWriter;
+use crate::radix::sort_by_word;
 use crate::{BuildError, Numbering};
 
 /// Builds the [`FilterPart`] of one column.
@@ -189,28 +190,46 @@ impl FilterBuilder {
         arrivals: impl Iterator<Item = Option<u32>>,
     ) -> Result<(), ArrowError> {
         let values = widened(values, &self.scalar)?;
-        let interned = &mut self.interned;
-        let mut intern = |key: KeyRef<'_>| {
-            interned.get_index_of(&key).unwrap_or_else(|| interned.insert_full(key.owned()).0)
-                as i64
+        let (interned, mut last) = (&mut self.interned, None);
+        let mut intern = |key| match last {
+            // Most labels stay the same for many rows.
+            Some((last_key, code)) if last_key == key => code,
+            _ => {
+                let index = interned.get_index_of::<KeyRef>(&key);
+                last.insert((
+                    key,
+                    index.unwrap_or_else(|| interned.insert_full(key.owned()).0) as i64,
+                ))
+                .1
+            }
         };
-        let codes: Vec<Option<i64>> = match values.data_type() {
-            DataType::Int64 => values.as_primitive::<Int64Type>().iter().collect(),
+        let (codes, rows) = (&mut self.codes, &mut self.arrivals);
+        let push = |(code, arrival): (Option<i64>, Option<u32>)| {
+            if let Some((code, arrival)) = code.zip(arrival) {
+                codes.push(code);
+                rows.push(arrival);
+            }
+        };
+        match values.data_type() {
+            DataType::Int64 => {
+                values.as_primitive::<Int64Type>().iter().zip(arrivals).for_each(push)
+            }
             DataType::Float64 => {
-                values.as_primitive::<Float64Type>().iter().map(|v| v.map(float_rank)).collect()
+                let ranks = values.as_primitive::<Float64Type>().iter().map(|v| v.map(float_rank));
+                ranks.zip(arrivals).for_each(push);
             }
             DataType::Decimal128(..) => {
                 let digits = values.as_primitive::<Decimal128Type>().iter();
-                digits.map(|digits| digits.map(Key::Number).map(&mut intern)).collect()
+                let codes = digits.map(|digits| digits.map(Key::Number).map(&mut intern));
+                codes.zip(arrivals).for_each(push);
             }
             _ => {
                 let values = values.as_binary::<i64>().iter();
-                values.map(|bytes| bytes.map(Key::Bytes).map(&mut intern)).collect()
+                values
+                    .map(|bytes| bytes.map(Key::Bytes).map(&mut intern))
+                    .zip(arrivals)
+                    .for_each(push);
             }
-        };
-        for (code, arrival) in codes.into_iter().zip(arrivals).filter_map(|(c, a)| c.zip(a)) {
-            self.codes.push(code);
-            self.arrivals.push(arrival);
         }
         Ok(())
     }
@@ -239,22 +258,44 @@ impl FilterBuilder {
             return layers::write(elements.collect(), (rows, &nulls), key_of, out);
         }
 
-        // One integer for a value and its row sorts faster than a pair does.
-        let packed =
-            |(code, arrival)| i128::from(code) << u32::BITS | i128::from(number_of(arrival));
-        let mut sorted = codes.into_iter().zip(arrivals).map(packed).collect_vec();
-        sorted.sort_unstable();
-        sorted.dedup();
-
+        let sorted = sorted_values(codes, arrivals, numbering);
         let mut writer = PartWriter::new(rows, list, &nulls, out);
         let mut numbers = Vec::new();
-        for tie in sorted.chunk_by(|a, b| a >> u32::BITS == b >> u32::BITS) {
+        for tie in sorted.chunk_by(|a, b| { a.code } == { b.code }) {
             numbers.clear();
-            numbers.extend(tie.iter().map(|&packed| packed as u32));
-            writer.push(key_of(tie[0] >> u32::BITS), &numbers);
+            numbers.extend(tie.iter().map(|value| value.row));
+            writer.push(key_of(tie[0].code.into()), &numbers);
         }
-        writer.finish(sorted.iter().map(|&packed| packed as u32))
+        writer.finish(sorted.iter().map(|value| value.row))
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+#[repr(Rust, packed(4))]
+struct RowValue {
+    code: i64,
+    row: u32,
+}
+
+/// The distinct values that have these `codes` and ascending `arrivals`, by code and then by row.
+fn sorted_values(codes: Vec<i64>, arrivals: Vec<u32>, numbering: &Numbering) -> Vec<RowValue> {
+    let mut starts = vec![0u32; numbering.arrival_of.len() + 1];
+    arrivals.into_iter().for_each(|arrival| starts[arrival as usize + 1] += 1);
+    starts.iter_mut().fold(0, |before, start| {
+        *start += before;
+        *start
+    });
+    let mut values = Vec::with_capacity(codes.len());
+    for (row, &arrival) in (0..).zip(&numbering.arrival_of) {
+        for place in starts[arrival as usize]..starts[arrival as usize + 1] {
+            values.push(RowValue { code: codes[place as usize], row });
+        }
+    }
+    let least = codes.into_iter().fold(i64::MAX, i64::min);
+    drop(starts);
+    sort_by_word(&mut values, |value| value.code.wrapping_sub(least) as u64);
+    values.dedup();
+    values
 }
 
 /// The same `values` in one of four types.

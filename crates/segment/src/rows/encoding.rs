@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use itertools::Itertools;
 use lakepin_blocks::{Error, Result, varint};
 
 use super::build::{SortedWords, words_of_run};
@@ -18,8 +17,9 @@ const WORD_BYTES: usize = size_of::<u64>();
 impl RowSet {
     /// Its stored form.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        encode_sorted(&self.iter().collect_vec(), &mut bytes);
+        let (mut rows, mut bytes) = (Vec::new(), Vec::new());
+        self.list_into(&mut rows);
+        encode_sorted(&rows, &mut bytes);
         bytes
     }
 

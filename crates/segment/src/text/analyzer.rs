@@ -114,7 +114,7 @@ impl Analyzer {
     /// The words of `text`, in order and not yet stemmed.
     pub(super) fn split(self, text: &str) -> Vec<String> {
         let mut words = Vec::new();
-        Splitter::default().split(self.words, text, |word| words.push(word.to_owned()));
+        Splitter::default().split(self.words, text, |word, _| words.push(word.to_owned()));
         words
     }
 
@@ -139,11 +139,14 @@ pub(super) struct Splitter {
 }
 
 impl Splitter {
-    /// Visits each word of `text`.
+    /// Visits each word of `text`, with its [`short_key`].
     #[inline]
-    pub fn split(&mut self, words: Words, text: &str, visit: impl FnMut(&str)) {
+    pub fn split(&mut self, words: Words, text: &str, mut visit: impl FnMut(&str, Option<u128>)) {
+        if text.is_ascii() {
+            return self.split_ascii(text, visit);
+        }
+        let visit = |word: &str| visit(word, short_key(word.as_bytes()));
         match words {
-            _ if text.is_ascii() => self.split_ascii(text, visit),
             Words::Folded => split_folded(&fold(&text.replace(is_ignorable, "")), visit),
             Words::Plain => split_plain(text, visit),
         }
@@ -151,11 +154,12 @@ impl Splitter {
 
     /// Finds the edges of words 64 bytes at a time, so that no branch depends on a single byte.
     #[inline]
-    fn split_ascii(&mut self, text: &str, mut visit: impl FnMut(&str)) {
+    fn split_ascii(&mut self, text: &str, mut visit: impl FnMut(&str, Option<u128>)) {
         const BLANKS: &str = "                                                                ";
         text.clone_into(&mut self.buffer);
         self.buffer.make_ascii_lowercase();
         self.buffer.push_str(&BLANKS[text.len() % 64..]);
+        self.buffer.push_str(&BLANKS[..size_of::<u128>()]);
         let mut word_start = None;
         for (index, chunk) in self.buffer.as_bytes().as_chunks().0.iter().enumerate() {
             let in_word = word_bits(chunk);
@@ -164,12 +168,36 @@ impl Splitter {
                 let edge = index * 64 + edges.trailing_zeros() as usize;
                 edges &= edges - 1;
                 match word_start.take() {
-                    Some(start) => visit(&self.buffer[start..edge]),
+                    Some(start) => {
+                        let key = key_of_start(&self.buffer.as_bytes()[start..], edge - start);
+                        visit(&self.buffer[start..edge], key);
+                    }
                     None => word_start = Some(edge),
                 }
             }
         }
     }
+}
+
+/// A `word` of up to 16 bytes, padded with zeros.
+fn short_key(word: &[u8]) -> Option<u128> {
+    let mut padded = [0; size_of::<u128>()];
+    padded.get_mut(..word.len())?.copy_from_slice(word);
+    Some(u128::from_le_bytes(padded))
+}
+
+/// The same for the first `len` of 16 `bytes` or more, without a branch that depends on a short length.
+#[inline(always)]
+fn key_of_start(bytes: &[u8], len: usize) -> Option<u128> {
+    static MASKS: [u128; 17] = {
+        let (mut masks, mut len) = ([0; _], 1);
+        while len < masks.len() {
+            masks[len] = masks[len - 1] << 8 | 0xFF;
+            len += 1;
+        }
+        masks
+    };
+    Some(u128::from_le_bytes(*bytes.first_chunk()?) & MASKS.get(len)?)
 }
 
 /// A bit for each of some `bytes`, which is set for a small letter or a digit.
@@ -278,6 +306,23 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
+
+    #[test]
+    fn a_word_has_one_key_however_it_is_found() {
+        for len in 1..=70 {
+            let word: String = ('a'..='z').cycle().take(len).collect();
+            for text in
+                [word.clone(), format!("{word} b"), format!("é {word}"), format!("{word:>64}")]
+            {
+                let mut keys = Vec::new();
+                Splitter::default().split(Words::Plain, &text, |found, key| {
+                    keys.extend((found == word).then_some(key));
+                });
+                assert_eq!(keys, [short_key(word.as_bytes())]);
+                assert_eq!(keys[0].is_some(), len <= 16);
+            }
+        }
+    }
 
     fn terms(words: Words, text: &str) -> String {
         Analyzer { stem: false, words }.terms(text).join(" ")

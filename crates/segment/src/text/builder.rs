@@ -1,5 +1,6 @@
 //! Builds the text part of a segment.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayAccessor, AsArray};
@@ -98,7 +99,8 @@ impl TextBuilder {
                         tokens.push(GAP);
                         (gaps, *has_gaps) = (gaps + 1, true);
                     }
-                    splitter.split(words, text, |word| tokens.push(vocabulary.id_of(word)));
+                    splitter
+                        .split(words, text, |word, key| tokens.push(vocabulary.id_of(word, key)));
                 }
                 (previous, share) = (Some(row), start as u32..tokens.len() as u32);
                 length = share.len() - gaps;
@@ -165,24 +167,31 @@ struct Vocabulary {
     analyzer: Analyzer,
     terms: HashMap<Box<str>, u32>,
     /// Spares stemming a word twice. A key of up to 16 bytes is compared without a pointer.
-    short_words: HashMap<u128, u32>,
+    short_words: HashMap<ShortWord, u32>,
 }
 
+/// Its alignment lets it share 20 bytes with an id, so that more of them stay in the processor's cache.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[repr(Rust, packed(4))]
+struct ShortWord(u128);
+
 impl Vocabulary {
-    #[inline]
-    fn id_of(&mut self, word: &str) -> u32 {
-        let Self { analyzer, terms, short_words } = self;
-        let mut look_up = || {
-            let (term, next_id) = (analyzer.term(word), terms.len() as u32);
-            terms.get(&*term).copied().unwrap_or_else(|| {
-                terms.insert(term.into(), next_id);
-                next_id
-            })
-        };
-        match short_key(word.as_bytes()) {
-            Some(key) => *short_words.entry(key).or_insert_with(look_up),
-            None => look_up(),
-        }
+    /// The id of a `word`, which has a `key` if it is short.
+    #[inline(always)]
+    fn id_of(&mut self, word: &str, key: Option<u128>) -> u32 {
+        let known = key.and_then(|key| self.short_words.get(&ShortWord(key)).copied());
+        known.unwrap_or_else(|| self.look_up(word, key))
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, word: &str, key: Option<u128>) -> u32 {
+        let (term, next_id) = (self.analyzer.term(word), self.terms.len() as u32);
+        let id = self.terms.get(&*term).copied().unwrap_or_else(|| {
+            self.terms.insert(term.into(), next_id);
+            next_id
+        });
+        self.short_words.extend(key.map(|key| (ShortWord(key), id)));
+        id
     }
 
     /// The terms in order. Each of `ids` becomes an index into them.
@@ -191,23 +200,6 @@ impl Vocabulary {
         let new_ids = Numbering::new(old_ids).number_of;
         ids.iter_mut().filter(|id| **id != GAP).for_each(|id| *id = new_ids[*id as usize]);
         terms
-    }
-}
-
-/// A `word` of up to 16 bytes, padded with zeros. It is put together from two loads that overlap,
-/// since reading a copy back would stall on the copy's short writes.
-#[inline]
-fn short_key(word: &[u8]) -> Option<u128> {
-    fn ends<const BYTES: usize>(word: &[u8], load: fn([u8; BYTES]) -> u128) -> Option<u128> {
-        let (first, last) = (load(*word.first_chunk()?), load(*word.last_chunk()?));
-        Some(first | last << (8 * (word.len() - BYTES)))
-    }
-    match word.len() {
-        8..=16 => ends(word, |bytes| u64::from_le_bytes(bytes).into()),
-        4..8 => ends(word, |bytes| u32::from_le_bytes(bytes).into()),
-        2..4 => ends(word, |bytes| u16::from_le_bytes(bytes).into()),
-        1 => Some(word[0].into()),
-        _ => None,
     }
 }
 
@@ -243,35 +235,23 @@ impl TermIds<'_> {
                 next_slots.push(total as u32);
                 total += count as usize;
             }
-            occurrences.resize(total, Occurrence::default());
+            // Other batches' terms all go to a last place, so that no branch depends on a token.
+            let terms = next_slots.len();
+            next_slots.push(total as u32);
+            occurrences.resize(total + 1, Occurrence::default());
             for (row, ids) in (0..).zip(self.rows()) {
-                for (position, &id) in (0..).zip(ids) {
-                    if let Some(slot) = next_slots.get_mut((id as usize).wrapping_sub(first_id)) {
-                        occurrences[*slot as usize] = Occurrence { row, position };
-                        *slot += 1;
-                    }
+                for (position, &id) in ids.iter().enumerate() {
+                    let index = (id as usize).wrapping_sub(first_id).min(terms);
+                    let slot = next_slots[index];
+                    occurrences[slot as usize] = Occurrence { row, position: position as u32 };
+                    next_slots[index] = select_unpredictable(index < terms, slot + 1, total as u32);
                 }
             }
+            next_slots.pop();
             for (id, &end) in (first_id..).zip(&next_slots) {
                 visit(id, &occurrences[(end - counts[id]) as usize..end as usize]);
             }
             first_id += next_slots.len();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_short_key_is_its_word_padded() {
-        let letters = *b"abcdefghijklmnopq";
-        for len in 1..=16 {
-            let mut padded = [0; 16];
-            padded[..len].copy_from_slice(&letters[..len]);
-            assert_eq!(short_key(&letters[..len]), Some(u128::from_le_bytes(padded)));
-        }
-        assert_eq!(short_key(&letters), None);
     }
 }

@@ -70,6 +70,11 @@ impl VectorBuilder {
         encoder.push(vector, scale, self.rows).map_err(BuildError::of_scratch)
     }
 
+    /// Whether adding so many `rows` may make it cluster.
+    pub(crate) fn may_cluster(&self, rows: usize) -> bool {
+        PointEncoder::may_end_batch(self.encoder.as_ref(), rows)
+    }
+
     /// Writes the start of the part. No other block may follow until the part is finished.
     pub(crate) fn write_finished(&mut self, out: &mut ObjectWriter) {
         self.encoder.iter_mut().for_each(|encoder| encoder.write_finished(out));

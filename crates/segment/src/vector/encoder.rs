@@ -14,7 +14,7 @@ use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
 use super::entries::EntriesBuilder;
 use super::floats::add_bytes;
 use super::outliers;
-use super::part::{Cell, FINE_BLOCK_ROWS, VectorHeader};
+use super::part::{Cell, FINE_BLOCK_ROWS, MAX_DIMENSIONS, VectorHeader};
 use super::points::Points;
 use super::rotation::{Rotation, width_for};
 use super::simd::FlatRows;
@@ -79,7 +79,7 @@ impl PointEncoder {
     pub fn push(&mut self, vector: &[f32], scale: f64, arrival: u32) -> io::Result<()> {
         self.waiting.push(arrival, |rotated| self.rotation.apply(vector, scale, rotated))?;
         let rows = self.waiting.arrivals.len();
-        if rows >= MAX_BATCH_ROWS.min(MAX_BATCH_VALUES / self.waiting.width) {
+        if rows >= most_batch_rows(self.waiting.width) {
             let clustered = self.cluster()?;
             self.finish_batch(clustered, |cell| goes_on(cell, rows))?;
         } else if rows == ORDERED_BATCH_ROWS && self.waiting.is_ordered() {
@@ -90,6 +90,14 @@ impl PointEncoder {
             }
         }
         Ok(())
+    }
+
+    /// Whether so many more `rows` may end a batch of an `encoder`, which is absent before the first.
+    pub fn may_end_batch(encoder: Option<&Self>, rows: usize) -> bool {
+        let (held, width) =
+            encoder.map_or((0, MAX_DIMENSIONS), |it| (it.waiting.arrivals.len(), it.waiting.width));
+        let ends = [ORDERED_BATCH_ROWS, most_batch_rows(width)];
+        ends.iter().any(|end| (held + 1..=held + rows).contains(end))
     }
 
     fn cluster(&mut self) -> io::Result<Clustered> {
@@ -187,6 +195,10 @@ impl PointEncoder {
         self.header.entries = self.entries.finish(self.waiting.width, out);
         Ok((self.header, self.arrivals))
     }
+}
+
+fn most_batch_rows(width: usize) -> usize {
+    MAX_BATCH_ROWS.min(MAX_BATCH_VALUES / width)
 }
 
 fn code_bytes(width: usize) -> usize {
