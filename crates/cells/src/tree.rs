@@ -406,6 +406,11 @@ impl Tree {
         is_valid.then_some(tree).ok_or_else(contradiction)
     }
 
+    /// The centre of the table that a stored tree was trained on, as a segment has one. Takes one wave.
+    pub fn centre_of(reads: &Reads, object: ObjectRef) -> Result<Vec<f32>> {
+        reads.header(object).map(|stored: StoredTree| stored.tree.space.centre)
+    }
+
     /// The field id of its column.
     pub fn field(&self) -> i32 {
         self.field

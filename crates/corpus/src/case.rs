@@ -43,6 +43,7 @@ pub struct Case {
     pub(crate) order: ArrivalOrder,
     pub(crate) commits: Option<Commits>,
     pub(crate) has_deletes: bool,
+    pub(crate) is_joined: bool,
     pub(crate) varies_lengths: bool,
     pub(crate) has_moved_kinds: bool,
 }
@@ -73,6 +74,7 @@ streams[=N]  6,667 robots, or N, send their frames in turn
 commits      Small commits of clips come last, and more kinds aim at them
 relabels     The same with single rows, whose first copies are then dead
 deletes      A third of the rows are deleted, half of them as whole episodes
+joined       Each segment of 66,000 rows or more is joined from commits, if a merge could do that
 moved        More kinds, which start at a row and move away from it";
 }
 
@@ -88,6 +90,7 @@ impl FromStr for Case {
             order: ArrivalOrder::Streams(1),
             commits: None,
             has_deletes: false,
+            is_joined: false,
             varies_lengths: false,
             has_moved_kinds: false,
         };
@@ -102,6 +105,7 @@ impl FromStr for Case {
                 "commits" => case.commits = Some(Commits::NewClips),
                 "relabels" => case.commits = Some(Commits::Relabels),
                 "deletes" => case.has_deletes = true,
+                "joined" => case.is_joined = true,
                 "moved" => case.has_moved_kinds = true,
                 _ => match option.strip_prefix("streams=") {
                     Some(count) => case.order = ArrivalOrder::Streams(number(count)?),

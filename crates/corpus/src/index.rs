@@ -9,7 +9,7 @@ use lakepin_blocks::{ObjectRef, Reads, Result, UnboundedCache};
 use lakepin_segment::filter::{KeyColumn, Predicate};
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::{Approximate, FirstLayer, Metric, Request, VectorPart};
-use lakepin_segment::{BuiltSegment, RowSet, Segment, SegmentBuilder};
+use lakepin_segment::{BuiltSegment, Join, RowSet, Segment, SegmentBuilder};
 use rayon::prelude::*;
 
 use crate::kept::TableFolder;
@@ -19,6 +19,7 @@ use crate::query::CorpusQuery;
 use crate::table::CorpusTable;
 
 const BATCH_ROWS: usize = 8000;
+const JOINED_COMMIT_ROWS: usize = 33_000;
 
 /// A segment, as a node holds it.
 pub struct CorpusSegment {
@@ -70,7 +71,10 @@ impl CorpusIndex {
         // A worker that waited for a build's own parallel work would start further builds meanwhile.
         let build_alone = |rows: &[usize]| {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-            let build = || pool.install(|| build(table, rows, metric));
+            let joined =
+                || layout.is_joined.then(|| join(table, rows, metric).transpose()).flatten();
+            let build =
+                || pool.install(|| joined().unwrap_or_else(|| build(table, rows, metric, &[])));
             std::thread::scope(|scope| scope.spawn(build).join().expect("the build ends"))
         };
         let built = layout.segments.par_iter().enumerate().with_max_len(1).map(|(number, rows)| {
@@ -175,14 +179,49 @@ impl CorpusIndex {
 /// A segment's object and the table's row for each of its numbers, and then its bytes.
 type EncodedSegment = ((ObjectRef, Vec<u32>), Bytes);
 
-fn build(table: &CorpusTable, rows: &[usize], metric: Metric) -> anyhow::Result<EncodedSegment> {
+fn build(
+    table: &CorpusTable,
+    rows: &[usize],
+    metric: Metric,
+    centre: &[f32],
+) -> anyhow::Result<EncodedSegment> {
     let mut builder = SegmentBuilder::new(&labels::columns(metric), &SCHEMA)?;
+    builder.offer_centre(centre);
     for rows in rows.chunks(BATCH_ROWS) {
         builder.push(&labels::batch(table, rows))?;
     }
     let BuiltSegment { object, bytes, numbering } = builder.finish()?;
     let rows = numbering.arrival_of.iter().map(|arrival| rows[*arrival as usize] as u32);
     Ok(((object, rows.collect()), bytes))
+}
+
+/// The segment that is joined from the smallest commits that can be, each of which is offered the first one's centre.
+fn join(
+    table: &CorpusTable,
+    rows: &[usize],
+    metric: Metric,
+) -> anyhow::Result<Option<EncodedSegment>> {
+    let (reads, commits) = (Reads::of_objects([]), (rows.len() / JOINED_COMMIT_ROWS).max(1));
+    let (mut inputs, mut rows_of, mut centre) = (Vec::new(), Vec::new(), None);
+    for rows in rows.chunks(rows.len().div_ceil(commits)) {
+        let ((object, rows), bytes) =
+            build(table, rows, metric, centre.as_deref().unwrap_or_default())?;
+        reads.supply(object.id, 0, bytes);
+        let input = Segment::open(&reads, object)?;
+        let Some(part) = input.vector(VECTOR).filter(|it| it.has_full_cells()) else {
+            return Ok(None);
+        };
+        centre.get_or_insert_with(|| part.centre().to_vec());
+        inputs.push(input);
+        rows_of.push(rows);
+    }
+    let Some(join) = Join::of(&inputs) else { return Ok(None) };
+    let rows = join
+        .pieces()
+        .iter()
+        .flat_map(|it| it.rows.clone().map(|row| rows_of[it.input][row as usize]));
+    let (object, bytes) = join.whole(&reads)?;
+    Ok(Some(((object, rows.collect()), bytes)))
 }
 
 fn mount(

@@ -18,6 +18,8 @@ pub struct RowLayout {
     /// So many at the end are small commits.
     pub commits: usize,
     pub deleted: Vec<usize>,
+    /// Whether segments are joined from smaller ones.
+    pub is_joined: bool,
 }
 
 impl RowLayout {
@@ -38,7 +40,7 @@ impl RowLayout {
         segments.extend(cut(late.first_row..table.rows(), late_order));
         segments.extend(commits.iter().cloned());
         let deleted = if case.has_deletes { deleted(table) } else { Vec::new() };
-        Self { segments, early, commits: commits.len(), deleted }
+        Self { segments, early, commits: commits.len(), deleted, is_joined: case.is_joined }
     }
 }
 

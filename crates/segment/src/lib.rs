@@ -7,6 +7,7 @@ mod columns;
 mod dictionary;
 pub mod filter;
 mod inlined;
+mod join;
 mod mask;
 mod nested;
 mod packed;
@@ -21,6 +22,7 @@ pub mod vector;
 
 pub use columns::{Columns, VectorColumn};
 pub use dictionary::{Dictionary, DictionaryWriter};
+pub use join::{CellLot, Join, JoinedRest, JoinedRows};
 pub use mask::Mask;
 pub use packed::Packed;
 pub use prefetch::{prefetch, prefetch_line};

@@ -35,11 +35,27 @@ pub struct Segment {
 
 /// Each part comes with its column's field id.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct SegmentHeader {
+pub(crate) struct SegmentHeader {
     rows: u32,
     vectors: Vec<(i32, VectorPart)>,
-    texts: Vec<(i32, TextPart)>,
+    pub texts: Vec<(i32, TextPart)>,
     filters: Vec<(i32, FilterPart)>,
+    /// However many columns there are, their copies add at most a byte a row to a mount.
+    #[serde(skip)]
+    inlined_room_bytes: usize,
+}
+
+impl SegmentHeader {
+    pub fn new(rows: u32, vectors: Vec<(i32, VectorPart)>) -> Self {
+        Self { rows, vectors, inlined_room_bytes: rows as usize, ..Self::default() }
+    }
+
+    pub fn add_filter(&mut self, field: i32, part: FilterPart) {
+        for mut part in part.into_parts() {
+            part.inlined.fit_into(&mut self.inlined_room_bytes);
+            self.filters.push((field, part));
+        }
+    }
 }
 
 impl ObjectKind for SegmentHeader {
@@ -259,6 +275,12 @@ impl SegmentBuilder {
         })
     }
 
+    /// Offers a [centre](VectorPart::centre) for its first vector column, before any row. Segments that take
+    /// the same one can be [joined](crate::Join).
+    pub fn offer_centre(&mut self, centre: &[f32]) {
+        self.vectors.iter_mut().take(1).for_each(|(_, builder)| builder.offer_centre(centre));
+    }
+
     /// How many rows it holds so far.
     pub fn rows(&self) -> u32 {
         self.rows
@@ -348,15 +370,10 @@ impl SegmentBuilder {
 
     fn finish_after(self, vectors: Vec<(i32, VectorPart)>, numbering: Numbering) -> BuiltSegment {
         let mut out = self.out;
-        let mut header = SegmentHeader { rows: self.rows, vectors, ..SegmentHeader::default() };
-        // However many columns there are, their copies add at most a byte a row to a mount.
-        let mut inlined_room_bytes = self.rows as usize;
+        let mut header = SegmentHeader::new(self.rows, vectors);
         // Filters lie next to the start of the text part, so that one request can span both.
         for (input, builder) in self.filters {
-            for mut part in builder.finish(&numbering, &mut out).into_parts() {
-                part.inlined.fit_into(&mut inlined_room_bytes);
-                header.filters.push((input.field, part));
-            }
+            header.add_filter(input.field, builder.finish(&numbering, &mut out));
         }
         for (input, builder) in self.texts {
             header.texts.push((input.field, builder.finish(&numbering, &mut out)));

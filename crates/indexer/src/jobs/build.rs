@@ -1,27 +1,24 @@
-//! Builds segments from rows of data files. New rows and merges take this same path.
+//! Builds segments from rows of data files. New rows take this path, and so do merges that cannot join.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_segment::vector::VectorBuilder;
 use lakepin_segment::{Columns, RowMap, Segment, SegmentBuilder};
-use lakepin_version::{FileEntry, PageMapRef, SegmentEntry, SegmentVectors, Strays};
-use roaring::RoaringTreemap;
+use lakepin_version::{PageMapRef, SegmentEntry, SegmentVectors, Strays};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use super::layout::SegmentLayout;
-use super::packs::{Packer, repack};
+use super::packs::Packer;
 use super::scan::{FilePiece, open_all};
 use super::spill::Spill;
+use crate::Result;
 use crate::fingerprint::{self, Fingerprint};
 use crate::plan::matching::FileRow;
 use crate::plan::sizes::text_bytes_of;
-use crate::{Error, Result};
 
 /// Indexes some rows of some files.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +51,8 @@ impl Build {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Built> {
         let files: Vec<Arc<str>> = self.pieces.iter().map(|p| p.file.location.clone()).collect();
         let mut readers = std::pin::pin!(open_all(context, &self.pieces));
+        let centre =
+            context.centre(self.pieces.iter().map(|piece| piece.positions.len()).sum()).await;
         let (mut built, mut packer, mut read) = (Built::default(), Packer::default(), Vec::new());
         // One for each length of vectors, of which there is nearly always one.
         let mut drafts: Vec<SegmentDraft> = Vec::new();
@@ -63,7 +62,7 @@ impl Build {
                 let lengths = lengths_of(&context.shape.columns, &columns);
                 let mut taken = 0;
                 while taken < positions.len() {
-                    let index = draft_for(&mut drafts, &lengths, taken, context)?;
+                    let index = draft_for(&mut drafts, &lengths, taken, (context, &centre))?;
                     let draft = &mut drafts[index];
                     let room = self.segment_rows as usize - draft.places.len();
                     let left = (taken..positions.len()).take(room);
@@ -108,13 +107,13 @@ fn draft_for(
     drafts: &mut Vec<SegmentDraft>,
     lengths: &Lengths,
     row: usize,
-    context: &Context<'_>,
+    (context, centre): (&Context<'_>, &[f32]),
 ) -> Result<usize> {
     let fitting = (0..drafts.len()).filter(|index| drafts[*index].fits(lengths, row));
     if let Some(index) = fitting.max_by_key(|index| drafts[*index].places.len()) {
         return Ok(index);
     }
-    drafts.push(SegmentDraft::new(context)?);
+    drafts.push(SegmentDraft::new(context, centre)?);
     Ok(drafts.len() - 1)
 }
 
@@ -147,9 +146,10 @@ struct SegmentDraft {
 }
 
 impl SegmentDraft {
-    fn new(context: &Context<'_>) -> Result<Self> {
+    fn new(context: &Context<'_>, centre: &[f32]) -> Result<Self> {
         let columns = &context.shape.columns;
-        let builder = SegmentBuilder::new(columns, &context.shape.schema)?;
+        let mut builder = SegmentBuilder::new(columns, &context.shape.schema)?;
+        builder.offer_centre(centre);
         let (lengths, fields) = (vec![None; columns.vectors.len()], columns.fields());
         Ok(Self {
             lengths,
@@ -191,7 +191,7 @@ impl SegmentDraft {
             true => context.pool.install(|| self.builder.push_rows(rows, columns))?,
             false => self.builder.push_rows(rows, columns)?,
         }
-        self.spill.relieve(&mut self.builder)
+        self.spill.relieve(|bytes| self.builder.take_start(bytes))
     }
 
     async fn finish(
@@ -219,48 +219,5 @@ impl SegmentDraft {
         let entry = SegmentEntry::new(object, row_map, fingerprints, places.len() as u32);
         built.segments.push(SegmentEntry { text_bytes, ..entry });
         Ok(())
-    }
-}
-
-/// Builds one segment from the live rows of several.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Merge {
-    /// The segments.
-    pub inputs: Vec<SegmentEntry>,
-}
-
-impl Merge {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<SegmentEntry> {
-        let mut positions: BTreeMap<Arc<str>, RoaringTreemap> = BTreeMap::new();
-        let (reads, lists) = tokio::try_join!(
-            context.get(self.inputs.iter().flat_map(SegmentLayout::objects)),
-            try_join_all(self.inputs.iter().map(|input| context.site.files_of(input))),
-        )?;
-        for input in &self.inputs {
-            let layout = SegmentLayout::read(&reads, input)?;
-            for (file, live) in layout.files.iter().zip(layout.positions_by_file()) {
-                *positions.entry(file.clone()).or_default() |= live;
-            }
-        }
-        drop(reads);
-        let mut listed: Vec<FileEntry> = lists.into_iter().flatten().collect();
-        listed.sort_by_key(|it| (it.file.facts.sequence_number, it.file.location.clone()));
-        let (mut pieces, mut files) = (Vec::new(), Vec::new());
-        for entry in listed {
-            let live = positions.remove(&entry.file.location).filter(|live| !live.is_empty());
-            let Some(live) = live else { continue };
-            files.push((entry.clone(), live.len()));
-            pieces.push(FilePiece {
-                page_map: Some(entry.page_map),
-                ..FilePiece::of(entry.file, live)
-            });
-        }
-        let build = Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX };
-        let files = repack(context, files).await?;
-        let Ok([mut merged]) = <[_; 1]>::try_from(build.run(context).await?.segments) else {
-            return Err(Error::Bug("a merge lost its rows".into()));
-        };
-        context.put(merged.list_files(files)).await?;
-        Ok(merged)
     }
 }

@@ -11,6 +11,7 @@ use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_cells::Tree;
 use lakepin_lake::Table;
 use lakepin_pages::Projection;
+use lakepin_segment::vector::VectorPart;
 use lakepin_segment::{Segment, Span};
 use lakepin_version::SegmentEntry;
 use rayon::ThreadPool;
@@ -32,6 +33,8 @@ pub struct Context<'a> {
     /// For the parts of a build that can use several cores.
     pub pool: &'a ThreadPool,
     pub site: &'a Arc<Site>,
+    /// The tree whose centre new segments are offered.
+    centred_on: Option<ObjectRef>,
     written: RefCell<Vec<ObjectRef>>,
     uploads: RefCell<VecDeque<AbortOnDropHandle<Result<()>>>>,
 }
@@ -40,11 +43,12 @@ impl<'a> Context<'a> {
     pub fn new(
         site: &'a Arc<Site>,
         shape: &'a AppliedDefinition,
+        centred_on: Option<ObjectRef>,
         pool: &'a ThreadPool,
     ) -> Result<Self> {
         let (table, projection) = (site.table(), shape.projection()?);
         let (written, uploads) = Default::default();
-        Ok(Self { table, shape, projection, pool, site, written, uploads })
+        Ok(Self { table, shape, projection, pool, site, centred_on, written, uploads })
     }
 
     /// Starts to store an object. The upload goes on while the task computes.
@@ -104,6 +108,15 @@ impl<'a> Context<'a> {
         let tree = Arc::new(self.read(object, |reads| Tree::open(reads, object)).await?);
         self.site.trees.lock().insert(tree.field(), (object.id, tree.clone()));
         Ok(tree)
+    }
+
+    /// The centre to offer to new segments that have so many `rows` together, so that a merge can join them.
+    /// It is empty if there is none. No build fails for want of one.
+    pub async fn centre(&self, rows: u64) -> Vec<f32> {
+        let Some(tree) = self.centred_on.filter(|_| rows >= VectorPart::LEAST_JOINED_ROWS) else {
+            return Vec::new();
+        };
+        self.site.store.run(|reads| Tree::centre_of(reads, tree)).await.unwrap_or_default()
     }
 
     /// The fingerprints of a segment's rows in `spans`, over the fields of the task's shape.

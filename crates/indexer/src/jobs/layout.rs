@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use lakepin_blocks::{ObjectRef, Reads};
-use lakepin_segment::{Mask, RowMap, RowSet, Span};
+use lakepin_segment::{JoinedRows, Mask, RowMap, RowSet, Span};
 use lakepin_version::{FileEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 
@@ -61,6 +61,27 @@ impl SegmentLayout {
     /// Reads them from the store, in one wave.
     pub(super) async fn load(context: &Context<'_>, entry: &SegmentEntry) -> Result<Self> {
         Ok(Self::read(&context.get(Self::objects(entry)).await?, entry)?)
+    }
+
+    /// That of a segment which has these `pieces` of some `inputs`. None of it is stored yet.
+    pub(super) fn joined(inputs: &[Self], pieces: &[JoinedRows]) -> Self {
+        let mut spans = Vec::new();
+        for piece in pieces {
+            let (input, rows) = (&inputs[piece.input], &piece.rows);
+            let first_file: usize = inputs[..piece.input].iter().map(|it| it.files.len()).sum();
+            for span in
+                input.spans.iter().filter(|it| it.row < rows.end && it.rows().end > rows.start)
+            {
+                let span = span.part(span.row.max(rows.start)..rows.end);
+                spans.push(Span {
+                    row: piece.moved(span.row),
+                    file: span.file + first_file as u32,
+                    ..span
+                });
+            }
+        }
+        let files = inputs.iter().flat_map(|input| input.files.iter().cloned()).collect();
+        Self { files, rows: inputs.iter().map(|input| input.rows).sum(), spans, has_moved: true }
     }
 
     /// Those of the `known` files that hold its live rows. Of two with one location, the later counts.

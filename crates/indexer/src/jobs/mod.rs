@@ -11,6 +11,7 @@ mod keys;
 mod layout;
 mod ledger;
 mod manifests;
+mod merge;
 mod packs;
 mod remap;
 mod sample;
@@ -20,13 +21,14 @@ mod supplement;
 mod tree;
 mod upgrade;
 
-pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
+pub use build::{Build, Built, RowsByFile, vectors_of};
 pub use bury::{Buried, Bury, KillBuried};
 pub use compare::{Compare, Compared, Difference, Doubts};
 pub use keys::{BuildKeys, Holding, KeyedBy, MergeKeyFiles, MergeKeys};
 pub use layout::SegmentLayout;
 pub use ledger::{MergeLedger, MergedShard, Overlap};
 pub use manifests::{BuildRange, BuiltRange, ListManifests, ListedFiles};
+pub use merge::Merge;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
 pub use scan::{FilePiece, Surveyed};
@@ -70,7 +72,7 @@ pub const SHARED_BYTES_A_FILE: u64 = 120;
 pub enum Job {
     /// Indexes rows. Yields [`Built`].
     Build(Build),
-    /// Indexes the live rows of some segments again, as one. Yields its entry.
+    /// Makes one segment of several. Yields its entry.
     Merge(Merge),
     /// Reads files that may hold moved rows. Yields a [`Surveyed`] for each.
     Survey(Vec<FilePiece>),
@@ -195,6 +197,8 @@ pub struct Task {
     pub job: Job,
     /// The lengths of a row's vectors, as far as they are known.
     pub widths: sizes::Widths,
+    /// The tree of the first vector column, whose centre new segments are offered.
+    pub tree: Option<ObjectRef>,
 }
 
 /// What came of a task.
@@ -299,7 +303,7 @@ impl Task {
         let site = site.for_tasks(permit.urgency());
         permit
             .run(async move |pool| {
-                let context = Context::new(&site, &self.shape, pool)?;
+                let context = Context::new(&site, &self.shape, self.tree, pool)?;
                 let value = match self.job {
                     Job::Build(build) => to_bytes(&build.run(&context).await?),
                     Job::Merge(merge) => to_bytes(&merge.run(&context).await?),

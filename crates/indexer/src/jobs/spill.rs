@@ -5,7 +5,7 @@ use std::io::{self, Seek, Write};
 
 use bytes::Bytes;
 use lakepin_blocks::ObjectRef;
-use lakepin_segment::{BuildError, SegmentBuilder};
+use lakepin_segment::BuildError;
 
 use super::Context;
 use crate::Result;
@@ -16,9 +16,14 @@ use crate::plan::sizes::SPILLED_FROM_BYTES;
 pub struct Spill(Option<File>);
 
 impl Spill {
-    /// Takes what `builder` has written, if that is much.
-    pub fn relieve(&mut self, builder: &mut SegmentBuilder) -> Result<()> {
-        if let Some(piece) = builder.take_start(SPILLED_FROM_BYTES as usize) {
+    /// About how much of an object of so many `bytes` is in memory before any is taken out.
+    pub fn most_held_bytes(bytes: u64) -> usize {
+        bytes.min(SPILLED_FROM_BYTES + SPILLED_FROM_BYTES / 16) as usize
+    }
+
+    /// Has `take_start` take out what has been written, if that is at least so many bytes.
+    pub fn relieve(&mut self, take_start: impl FnOnce(usize) -> Option<Bytes>) -> Result<()> {
+        if let Some(piece) = take_start(SPILLED_FROM_BYTES as usize) {
             let file = self.0.take().map_or_else(tempfile::tempfile, Ok);
             self.0 =
                 Some(file.and_then(|file| append(file, &piece)).map_err(BuildError::of_scratch)?);

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::AsArray;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, to_bytes};
+use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
 use lakepin_version::{Root, SegmentEntry};
@@ -83,6 +83,9 @@ impl Dispatcher {
     ) -> Tasks {
         let (contents, keys) = (base.0.clone(), base.1.clone());
         let (dimensions, table_rows) = (contents.dimensions.clone(), contents.live_rows());
+        let directory =
+            contents.cells.iter().find(|it| shape.columns.vectors.first() == Some(&it.column));
+        let tree = directory.map(|directory| directory.tree);
         let in_base = move || {
             let key_runs = keys.stored().0.into_iter().flatten().map(|object| object.id);
             contents.parts().chain(key_runs).collect()
@@ -95,6 +98,7 @@ impl Dispatcher {
             shape: shape.clone(),
             in_base: Arc::new(LazyLock::new(Box::new(in_base))),
             dimensions,
+            tree,
             table_rows,
             first_task_rows: None,
             prefers_large: urgency == Urgency::Background,
@@ -118,6 +122,8 @@ pub struct Tasks {
     pub in_base: Arc<LazyObjects>,
     /// The lengths of the vectors, as far as they are known.
     pub dimensions: Dimensions,
+    /// The tree of the first vector column, if that has one.
+    pub tree: Option<ObjectRef>,
     /// The rows of the table.
     pub table_rows: u64,
     /// The most rows of a build, once that is settled for a first indexing.
@@ -193,7 +199,7 @@ impl Tasks {
 
     async fn run_among<T: DeserializeOwned>(&self, job: Job, cohort: &Cohort) -> Result<T> {
         let widths = self.dimensions.estimate(&self.shape.columns);
-        let task = Task { shape: self.shape.clone(), job, widths };
+        let task = Task { shape: self.shape.clone(), job, widths, tree: self.tree };
         self.batch.run(task, cohort, |object| self.in_base.contains(&object)).await
     }
 

@@ -18,6 +18,7 @@ mod float_sum;
 mod grouping;
 mod inversion;
 mod iso;
+mod join;
 mod key;
 mod key_list;
 mod key_set;
@@ -50,6 +51,7 @@ pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, 
 pub use expression::Expression;
 pub use facets::Count;
 pub use grouping::{FilterColumns, Room};
+pub(crate) use join::StoredFilter;
 pub use key::Key;
 pub use key_list::{KeyList, KeyPage, KeyUnion, ListName, NamedList};
 pub use key_set::KeySet;

@@ -10,21 +10,17 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectWriter;
 
 use super::analyzer::Splitter;
-use super::lengths::Lengths;
-use super::part::PostingKind;
-use super::postings::{Encoded, Occurrence, PostingsEncoder};
+use super::postings::{Occurrence, PostingsEncoder};
+use super::write::TextWriter;
 use super::{Analyzer, TextPart};
-use crate::dictionary::DictionaryWriter;
 use crate::{BuildError, Numbering};
 
 /// Terms are inverted in this many batches, at eight bytes for each occurrence of a batch...
 const BATCHES: usize = 4;
 /// ...unless that would make the batches smaller than this.
 const LEAST_BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 22 };
-/// Lengths are cut into blocks of this size, which a wave reads in parallel.
-const LENGTHS_BLOCK_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 /// Keeps every count within `u32`, and every entry within a block.
-const MAX_TOKENS: u64 = 1 << 30;
+pub(super) const MAX_TOKENS: u64 = 1 << 30;
 /// Stands between the tokens of two strings of a list. It takes a position, so no phrase spans it.
 const GAP: u32 = u32::MAX;
 
@@ -116,9 +112,9 @@ impl TextBuilder {
         Ok(())
     }
 
-    /// Writes the part: lengths, then each term's rows and repeats, then positions.
+    /// Writes the part.
     pub fn finish(self, numbering: &Numbering, out: &mut ObjectWriter) -> TextPart {
-        let Self { vocabulary, mut tokens, rows, token_count, has_gaps, .. } = self;
+        let Self { vocabulary, mut tokens, rows, has_gaps, .. } = self;
         let terms = vocabulary.sort(&mut tokens);
         let share_of = |&arrival: &u32| rows[arrival as usize].clone();
         let shares = numbering.arrival_of.iter().map(share_of).collect_vec();
@@ -126,38 +122,13 @@ impl TextBuilder {
             ids if has_gaps => ids.iter().filter(|id| **id != GAP).count() as u32,
             ids => ids.len() as u32,
         };
-        let lengths = Lengths::encode(shares.iter().map(|share| share.as_ref().map(length)));
-        let lengths = lengths.chunks(LENGTHS_BLOCK_BYTES).map(|bytes| out.block(bytes)).collect();
-
-        let mut postings = DictionaryWriter::default();
-        let mut positions_by_term = Vec::with_capacity(terms.len());
+        let mut writer =
+            TextWriter::new(shares.iter().map(|share| share.as_ref().map(length)), out);
         let mut encoder = PostingsEncoder::default();
-        let texts = TermIds { tokens: &tokens, shares: &shares };
-        texts.invert(
-            &TermIds { tokens: &tokens, shares: &rows }.count(terms.len()),
-            |id, found| {
-                let Encoded { rows, repeats, positions } = encoder.encode(found);
-                postings.push(&PostingKind::Rows.key(&terms[id]), &rows, out);
-                if !repeats.is_empty() {
-                    postings.push(&PostingKind::Repeats.key(&terms[id]), &repeats, out);
-                }
-                positions_by_term.push(positions);
-            },
-        );
-        let postings = postings.finish(out);
-        let mut positions = DictionaryWriter::default();
-        for (term, payload) in terms.iter().zip(positions_by_term) {
-            positions.push(term.as_bytes(), &payload, out);
-        }
-        TextPart {
-            object: out.id(),
-            rows: shares.len() as u32,
-            not_null: shares.iter().flatten().count() as u32,
-            tokens: token_count,
-            lengths,
-            postings,
-            positions: positions.finish(out),
-        }
+        let counts = TermIds { tokens: &tokens, shares: &rows }.count(terms.len());
+        TermIds { tokens: &tokens, shares: &shares }
+            .invert(&counts, |id, found| writer.push(terms[id].as_bytes(), encoder.encode(found)));
+        writer.finish()
     }
 }
 

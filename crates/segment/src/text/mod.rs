@@ -7,6 +7,7 @@ mod analyzer;
 mod bm25;
 mod builder;
 mod column;
+mod join;
 mod lengths;
 mod outline;
 mod part;
@@ -21,11 +22,13 @@ mod term;
 #[cfg(test)]
 mod tests;
 mod texts;
+mod write;
 
 pub use analyzer::{Analyzer, Words};
 pub use bm25::{Bm25, Statistics};
 pub use builder::TextBuilder;
 pub use column::TextColumn;
+pub(crate) use join::StoredText;
 pub use lengths::Class;
 pub use outline::{ColumnWords, Peak, TermOutline, TextOutline};
 pub use part::TextPart;

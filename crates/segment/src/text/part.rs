@@ -40,8 +40,8 @@ pub(super) enum PostingKind {
 }
 
 impl PostingKind {
-    pub fn key(self, term: &str) -> Vec<u8> {
-        [term.as_bytes(), &[self as u8]].concat()
+    pub fn key(self, term: impl AsRef<[u8]>) -> Vec<u8> {
+        [term.as_ref(), &[self as u8]].concat()
     }
 }
 

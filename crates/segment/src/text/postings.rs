@@ -4,15 +4,16 @@
 //! those that it needs: the rows that hold it; its *repeats*, the rows that hold it more than once,
 //! with a count for each; and its positions, the first in each row and then the further ones.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_blocks::{Error, Result, Weight, go_on};
 use multiversion::multiversion;
 
-use crate::RowSet;
 use crate::packed::Packed;
 use crate::rows::{RankCursor, Ranks, encode_sorted};
+use crate::{JoinedRows, RowSet};
 
 /// One token of one row.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,13 +39,13 @@ pub struct PostingsEncoder {
     repeats: Vec<u32>,
     counts: Vec<u32>,
     further: Vec<u32>,
+    listed: Vec<u32>,
 }
 
 impl PostingsEncoder {
     /// Encodes a term's `occurrences`, which are sorted by row and then position.
     pub fn encode(&mut self, occurrences: &[Occurrence]) -> Encoded {
-        let Self { rows, firsts, repeats, counts, further } = self;
-        [&mut *rows, firsts, repeats, counts, further].into_iter().for_each(Vec::clear);
+        let Self { rows, firsts, repeats, counts, further, .. } = self;
         for in_row in occurrences.chunk_by(|a, b| a.row == b.row) {
             rows.push(in_row[0].row);
             firsts.push(in_row[0].position);
@@ -54,6 +55,36 @@ impl PostingsEncoder {
                 further.extend(in_row[1..].iter().map(|occurrence| occurrence.position));
             }
         }
+        self.finish()
+    }
+
+    /// Encodes the positions that a term has in some pieces of segments, which are in their new order.
+    pub fn join<'a>(
+        &mut self,
+        pieces: impl Iterator<Item = (&'a Positions, &'a JoinedRows)>,
+    ) -> Encoded {
+        let Self { rows, firsts, repeats, counts, further, listed } = self;
+        for (term, piece) in pieces {
+            let mut move_rows = |set: &RowSet, moved: &mut Vec<u32>| {
+                set.list_into(listed);
+                let ranks = piece.among(listed);
+                moved.extend(listed[ranks.clone()].iter().map(|row| piece.moved(*row)));
+                ranks
+            };
+            let copy = |from: &Packed, places: Range<usize>, to: &mut Vec<u32>| {
+                to.extend(places.map(|place| from.get(place) as u32));
+            };
+            copy(&term.firsts, move_rows(term.rows.rows(), rows), firsts);
+            let ranks = move_rows(term.repeats.rows(), repeats);
+            let [start, end] = [ranks.start, ranks.end].map(|it| term.further_starts[it] as usize);
+            copy(&term.repeats.counts, ranks, counts);
+            copy(&term.further, start..end, further);
+        }
+        self.finish()
+    }
+
+    fn finish(&mut self) -> Encoded {
+        let Self { rows, firsts, repeats, counts, further, .. } = self;
         let mut encoded = Encoded::default();
         encode_sorted(rows, &mut encoded.rows);
         Packed::put(firsts, &mut encoded.positions);
@@ -62,6 +93,7 @@ impl PostingsEncoder {
             Packed::put(counts, &mut encoded.repeats);
             Packed::put(further, &mut encoded.positions);
         }
+        [rows, firsts, repeats, counts, further].into_iter().for_each(Vec::clear);
         encoded
     }
 }

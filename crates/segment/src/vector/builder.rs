@@ -17,12 +17,17 @@ pub struct VectorBuilder {
     unrankable: Vec<u32>,
     /// Absent until a vector shows the dimensions.
     encoder: Option<PointEncoder>,
+    offered_centre: Vec<f32>,
 }
 
 impl VectorBuilder {
     /// A builder with no rows.
     pub fn new(metric: Metric) -> Self {
-        Self { metric, rows: 0, unrankable: Vec::new(), encoder: None }
+        Self { metric, rows: 0, unrankable: Vec::new(), encoder: None, offered_centre: Vec::new() }
+    }
+
+    pub(crate) fn offer_centre(&mut self, centre: &[f32]) {
+        self.offered_centre = centre.to_vec();
     }
 
     /// The length of each row's vector, if that has a score. A builder takes only one length.
@@ -61,7 +66,9 @@ impl VectorBuilder {
             let message = format!("a vector has {found} dimensions: the most is {MAX_DIMENSIONS}");
             return Err(BuildError::Values(message));
         }
-        let encoder = self.encoder.get_or_insert_with(|| PointEncoder::new(found));
+        let encoder = self.encoder.get_or_insert_with(|| {
+            PointEncoder::new(found, std::mem::take(&mut self.offered_centre))
+        });
         let expected = encoder.dimensions();
         if found != expected {
             let message = format!("a vector has {found} dimensions, and earlier ones {expected}");

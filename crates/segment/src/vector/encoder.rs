@@ -13,6 +13,7 @@ use super::clustering;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
 use super::entries::EntriesBuilder;
 use super::floats::add_bytes;
+use super::metric::Metric;
 use super::outliers;
 use super::part::{Cell, FINE_BLOCK_ROWS, MAX_DIMENSIONS, VectorHeader};
 use super::points::Points;
@@ -25,14 +26,19 @@ use crate::prefetch;
 const MAX_BATCH_ROWS: usize = 1 << 21;
 const MAX_BATCH_VALUES: usize = 1 << 29;
 /// Where streams arrive one after another, a larger batch than this gives no better cells.
-const ORDERED_BATCH_ROWS: usize = 1 << 15;
+pub(super) const ORDERED_BATCH_ROWS: usize = 1 << 15;
 /// If most rows of such a batch get smaller cells than this, their streams may go on later.
-const FULL_CELL_ROWS: usize = 64;
+pub(super) const FULL_CELL_ROWS: usize = 64;
 /// A stream has ended once this many of its rows are overdue.
 const OVERDUE_ROWS: usize = 3;
+/// An offered centre is taken within this share of the rows' distance from their own, which makes them 3%
+/// longer. Two batches of one table have centres about half as far apart by chance.
+const NEAR_CENTRE: f32 = 0.25;
 
 pub(super) struct PointEncoder {
     header: VectorHeader,
+    /// Empty if there is none.
+    offered_centre: Vec<f32>,
     rotation: Rotation,
     waiting: WaitingRows,
     /// Those that are not written yet, and where the first one was.
@@ -59,8 +65,9 @@ struct Clustered {
 }
 
 impl PointEncoder {
-    pub fn new(dimensions: usize) -> Self {
+    pub fn new(dimensions: usize, offered_centre: Vec<f32>) -> Self {
         Self {
+            offered_centre,
             header: VectorHeader { dimensions, ..VectorHeader::default() },
             rotation: Rotation::new(dimensions),
             waiting: WaitingRows::new(width_for(dimensions), ORDERED_BATCH_ROWS),
@@ -83,6 +90,9 @@ impl PointEncoder {
             let clustered = self.cluster()?;
             self.finish_batch(clustered, |cell| goes_on(cell, rows))?;
         } else if rows == ORDERED_BATCH_ROWS && self.waiting.is_ordered() {
+            if self.header.centre.is_empty() {
+                self.header.centre = self.offered_or_own_centre();
+            }
             let clustered = self.cluster()?;
             let full = clustered.cells.iter().map(Vec::len).filter(|&len| len >= FULL_CELL_ROWS);
             if full.sum::<usize>() > rows / 2 {
@@ -98,6 +108,14 @@ impl PointEncoder {
             encoder.map_or((0, MAX_DIMENSIONS), |it| (it.waiting.arrivals.len(), it.waiting.width));
         let ends = [ORDERED_BATCH_ROWS, most_batch_rows(width)];
         ends.iter().any(|end| (held + 1..=held + rows).contains(end))
+    }
+
+    fn offered_or_own_centre(&mut self) -> Vec<f32> {
+        let (offered, own) = (std::mem::take(&mut self.offered_centre), self.waiting.median());
+        let most = f64::from(NEAR_CENTRE * self.waiting.typical_distance(&own));
+        let is_near =
+            offered.len() == own.len() && Metric::L2.distance(&offered, &own).sqrt() <= most;
+        if is_near { offered } else { own }
     }
 
     fn cluster(&mut self) -> io::Result<Clustered> {

@@ -41,7 +41,7 @@ pub(super) struct EntriesBuilder {
     counts: Vec<u16>,
     radii: Vec<f32>,
     codes: Vec<u8>,
-    rows: usize,
+    pub rows: usize,
 }
 
 impl EntriesBuilder {
@@ -72,6 +72,15 @@ impl EntriesBuilder {
         self.counts.push(stretches.len() as u16);
         self.radii.push(widest.sqrt() * unit);
         self.rows += rows.len();
+    }
+
+    /// Adds the cells of a stored `block`, whose `rows` are counted apart.
+    pub fn push_stored(&mut self, block: &[u8]) -> Result<()> {
+        let StoredEntries { counts, radii, codes } = from_bytes(block)?;
+        self.counts.extend(counts);
+        self.radii.extend(radii);
+        self.codes.extend_from_slice(&codes);
+        Ok(())
     }
 
     pub fn finish(self, width: usize, out: &mut ObjectWriter) -> Vec<Block> {

@@ -19,6 +19,7 @@ mod excursions;
 mod floats;
 mod glance;
 mod hadamard;
+mod join;
 mod metric;
 mod moments;
 mod order;
