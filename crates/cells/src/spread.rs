@@ -5,6 +5,7 @@
 use itertools::Itertools;
 use lakepin_segment::vector::CellId;
 
+use crate::lanes::probe::ones;
 use crate::scan::ShardScan;
 
 impl ShardScan<'_> {
@@ -30,12 +31,19 @@ impl ShardScan<'_> {
     /// One of the matching cells of a `group`, chosen by the number of the `draw`.
     fn cell_of_group(&self, group: u32, draw: usize) -> Option<CellId> {
         let group = group + self.stripe.tree.groups.of_stripe(self.stripe.number).start;
-        let cells = self.members().flat_map(|(member, matches)| {
-            let may_match = matches.test();
-            let entries = member.shard.entries_of_group(group).filter(move |it| may_match(*it));
-            entries.map(move |entry| (member, entry))
-        });
-        let mut cells = cells.collect_vec();
+        let mut cells = Vec::new();
+        for (member, matches) in self.members() {
+            let entries = member.shard.entries_of_group(group);
+            let Some(words) = matches.words() else {
+                cells.extend(entries.map(|entry| (member, entry)));
+                continue;
+            };
+            let places = entries.start / 64..entries.end.div_ceil(64).min(words.len() as u32);
+            for place in places {
+                let near = ones(words[place as usize]).map(|bit| 64 * place + bit as u32);
+                cells.extend(near.filter(|it| entries.contains(it)).map(|entry| (member, entry)));
+            }
+        }
         let middle = draw.wrapping_mul(0x9E37_79B9).checked_rem(cells.len())?;
         cells.rotate_left(middle);
         cells.into_iter().find_map(|(member, entry)| {

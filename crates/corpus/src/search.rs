@@ -53,6 +53,8 @@ enum Ranker {
     Cheapest,
     /// As on a large table of which the directory lacks every third segment
     Mixed,
+    /// As while rows arrive: the directory lacks the last segment
+    Ingesting,
 }
 
 /// One way to search.
@@ -89,6 +91,7 @@ pub fn search(
         Ranker::Segments => (1, RowSet::default()),
         Ranker::Cheapest => (1, RowSet::all(segments)),
         Ranker::Directory => (LARGE_TABLE_ROWS.div_ceil(rows), RowSet::all(segments)),
+        Ranker::Ingesting => (1, RowSet::all(segments - 1)),
         Ranker::Mixed => {
             let covered = (0..segments).filter(|it| (segments - it) % 3 != 1);
             (LARGE_TABLE_ROWS.div_ceil(rows), covered.collect())

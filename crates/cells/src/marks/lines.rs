@@ -11,8 +11,10 @@ use itertools::izip;
 use crate::lanes::probe::ones;
 use crate::lanes::{LANES, each};
 
-/// A line is asked of the memory so many lines before it is read.
-const LINES_AHEAD: usize = 96;
+/// The run is cut into so many parts, which are read in turn. The memory serves several lists sooner than one.
+const STREAMS: usize = 8;
+/// A line is asked of the memory so many lines of its part before it is read.
+const LINES_AHEAD: usize = 10;
 /// The numbers of a list's lines are written so many at a time, which is mostly all at once.
 const LINES_AT_ONCE: usize = LANES;
 
@@ -86,17 +88,21 @@ impl LineCourse {
         passing: impl Fn(&SignLine) -> u8,
     ) -> usize {
         let picks = &self.lines[..self.count];
-        let (first, later) = picks.split_at(LINES_AHEAD.min(picks.len()));
-        let ask = |pick: &u32| ask_for(lines.as_ptr().wrapping_add(*pick as usize));
-        first.iter().for_each(ask);
-        let (words, last_words) = self.words.split_at_mut(later.len());
-        // A store to a place that depends on a line would hold up the reads after it. So these loops have none.
-        for (pick, words, later) in izip!(picks, words, later) {
-            ask(later);
-            *words &= passing(&lines[*pick as usize]);
+        let (length, words) = (picks.len().div_ceil(STREAMS), &mut self.words[..picks.len()]);
+        let ask = |place: usize| {
+            picks.get(place).inspect(|it| ask_for(lines.as_ptr().wrapping_add(**it as usize)));
+        };
+        for step in 0..LINES_AHEAD.min(length) {
+            (0..STREAMS).for_each(|stream| ask(stream * length + step));
         }
-        for (pick, words) in picks[later.len()..].iter().zip(last_words) {
-            *words &= passing(&lines[*pick as usize]);
+        // A store to a place that depends on a line would hold up the reads after it. So this loop has none.
+        for step in 0..length {
+            let mut place = step;
+            while place < picks.len() {
+                ask(place.wrapping_add(LINES_AHEAD));
+                words[place] &= passing(&lines[picks[place] as usize]);
+                place = place.wrapping_add(length);
+            }
         }
         // Few lines have a mark that passes, so 64 are tested with one branch.
         self.passed.clear();

@@ -20,8 +20,9 @@ pub(super) const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
 const SIGN_ERROR: f32 = 0.755;
 /// Single precision moves a gain by less than this.
 const SLACK: f32 = 1e-5;
-/// After so many rows, as many of the next cell are asked of the memory. A longer burst would make the core wait.
-const ROWS_AT_ONCE: usize = 32;
+/// After about so many bytes of rows, as many of the next cell are asked of the memory. A longer burst would make the
+/// core wait.
+const BURST_BYTES: usize = 1024;
 
 /// Room to work in, with one value for each matching row.
 pub(super) struct SignsScratch {
@@ -72,8 +73,9 @@ impl SignsScratch {
         let count = self.pick(visit, rows);
         let (picks, sums) = (&self.picks[..count], &mut self.sums[..count]);
         let (gains, errors) = (&mut self.gains[..count], &mut self.errors[..count]);
-        for (picks, sums) in picks.chunks(ROWS_AT_ONCE).zip(sums.chunks_mut(ROWS_AT_ONCE)) {
-            let burst = next.len().min(ROWS_AT_ONCE * rows.stride);
+        let at_once = (BURST_BYTES / rows.stride / 8).max(1) * 8;
+        for (picks, sums) in picks.chunks(at_once).zip(sums.chunks_mut(at_once)) {
+            let burst = next.len().min(at_once * rows.stride);
             prefetch(next.split_off(..burst).unwrap_or_default());
             masked_sums(&self.arm_bytes, rows, picks, sums);
         }
