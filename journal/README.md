@@ -15,6 +15,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [searching-by-marks](searching-by-marks.md) | Probes in place of the closer look, and today's stopping rule | Current |
 | [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and the stopping rule by gaps | Current |
 | [cost-of-the-vector-stages](cost-of-the-vector-stages.md) | Rounds, bars and blocks at 40M and 100M rows, and the corpus on fresh seeds | Current |
+| [same-hits-for-less](same-hits-for-less.md) | Kernels for AVX2, the limits of the memory, and what an uncovered segment costs | Current |
 | [growth-of-a-search](growth-of-a-search.md) | The exponent of each kind of work from 10M to 100M rows, and recall with many shards | Current |
 | [marks-at-scale](marks-at-scale.md) | Who paid for the marks at a billion rows, batched probes, and the copies of a stripe | Current |
 | [prompts-on-long-vectors](prompts-on-long-vectors.md) | The recall of prompts at 768 dimensions, by the table's size | Current |
