@@ -8,6 +8,7 @@ use lakepin_segment::vector::kernels::FlatRows;
 use super::{Ends, LANES, LaneScores, Lanes, Plain, Sixteen, fetch};
 use crate::codes::Layer;
 use crate::lanes::probe::{CodeProbe, Pass};
+use crate::lanes::tables::{Avx2Tables, OfWord};
 
 /// For each byte, the places of its set bits, a byte each.
 const PLACES: [u64; 256] = {
@@ -18,16 +19,6 @@ const PLACES: [u64; 256] = {
     }
     all
 };
-
-/// For each four values of a query, their sum under each of the 16 patterns of bits.
-pub struct Avx2Tables(Vec<OfWord>);
-
-/// The tables of 64 values.
-struct OfWord {
-    /// Each is lifted, so that none of its sums is negative.
-    tables: [__m128i; 16],
-    lift: i16,
-}
 
 /// There is one only if the processor has every feature that [`Narrow::enter`] is compiled for, which
 /// makes the instructions in this file safe.

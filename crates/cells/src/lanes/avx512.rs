@@ -8,14 +8,7 @@ use lakepin_segment::vector::kernels::FlatRows;
 use super::{LANES, LaneScores, Lanes, Sixteen, fetch};
 use crate::codes::Layer;
 use crate::lanes::probe::{CodeProbe, Pass, running_sums};
-
-/// For each four values of a query, their sum under each of the 16 patterns of bits.
-pub struct Avx512Tables {
-    /// By 32-bit word of a code: the tables of its bytes' low halves, and of their high halves.
-    words: Vec<[__m512i; 2]>,
-    /// What was added to them so that none is negative, as running sums by pair of words.
-    lifts: Vec<i32>,
-}
+use crate::lanes::tables::Avx512Tables;
 
 impl Avx512Tables {
     /// No value of `query` is beyond ±63.

@@ -8,6 +8,8 @@ pub mod avx2;
 #[cfg(target_arch = "x86_64")]
 pub mod avx512;
 pub mod probe;
+#[cfg(target_arch = "x86_64")]
+mod tables;
 
 use bytemuck::Pod;
 use lakepin_segment::prefetch_line;

@@ -15,9 +15,9 @@ pub struct CodeProbe {
     pub squared_length: f32,
     pub terms: ScoreFactors,
     #[cfg(target_arch = "x86_64")]
-    pub wide_tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx512::Avx512Tables>>>,
+    pub wide_tables: std::cell::OnceCell<Option<Vec<crate::lanes::tables::Avx512Tables>>>,
     #[cfg(target_arch = "x86_64")]
-    pub narrow_tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx2::Avx2Tables>>>,
+    pub narrow_tables: std::cell::OnceCell<Option<Vec<crate::lanes::tables::Avx2Tables>>>,
 }
 
 /// A vector that is rounded to seven bits, so that a sum of four values fits a byte.
