@@ -69,6 +69,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [prompts](prompts.md) | Sentences and pictures, and the servers that encode them | Current |
 | [mining](mining.md) | Deep rankings, their separation, and the nearest of several examples | Current |
 | [samples](samples.md) | Fair samples, quotas for each value, and clips that overlap | Current |
+| [clips](clips.md) | Sequences of rows, from their rarest step | Current |
 | [recipes](recipes.md) | Why an engine makes the recipes' changes | Current |
 | [python-client](python-client.md) | The Python client | Current |
 

@@ -27,3 +27,17 @@ An older definition does not gain the column by itself, since an upgrade builds 
 In a list of strings that is a text, a position is left free between two elements. It does not count in the length, so BM25 is that of the joined text.
 
 The binder moved to the crate `sql` first. It is 3,100 lines that nine crates had been rebuilt for, and that no segment needs.
+
+## Measured
+
+`PYTHONPATH=tests python tests/time_episodes.py ROWS lists` counts the rows of filters whose constants change, so that no result is cached. A row has 8 joints and 0 to 4 detections.
+Each figure is the node's CPU ms, as the median of 13 runs of the debug build on three cores that a compiler shared. An earlier run at 1M rows gave up to 2.8 times these.
+
+| Filter | 1M rows | 10M rows |
+|---|---|---|
+| `joint > x` | 8.6 | 27 |
+| `state[8] > x` | 11.7 | 21 |
+| `label = 'cup' AND score > x` | 10.3 | 28 |
+| The same in a lambda | 17.6 | 141 |
+
+An index meets the target. A lambda misses it at 10M rows, where it pays for four positions: each has slices over all rows, however few lists reach it.

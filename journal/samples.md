@@ -31,3 +31,18 @@ Fusion is refused, since its ranks end at a window that follows from `limit`.
 ## Unmerged windows
 
 A hit has its score only in its own clip, so that each clip shows its hit. A row counts once for each clip that holds it, and a segment stops counting at the limit, since the windows of 4,000 hits can already hold 16 million rows.
+
+## Measured
+
+`PYTHONPATH=tests python tests/time_episodes.py ROWS samples` gives the node's CPU ms, with a new seed each time and a filter that nearly all rows pass. Each is the median of 13 runs of the debug build on three cores that a compiler shared.
+
+| Request | 1M rows | 10M rows |
+|---|---|---|
+| 10 hits by `order_by` | 3.2 | 5.2 |
+| 10 hits of a sample | 11.8 | 70 |
+| `mine` 50,000 by `order_by` | 300 | 602 |
+| `mine` a sample of 50,000 | 340 | 633 |
+| The same with 20 for each episode | 380 | 818 |
+| 2,000 unmerged clips of 25 frames | 265 | 1,355 |
+
+A mined set meets the target. A short page misses it, since it hashes every match at about 7 ns each, while `order_by` reads only its first keys.

@@ -18,6 +18,7 @@ WORDS = {"text.query": "cup -lid"}
 FUSED = LIKE | WORDS | {"rank": "fusion"}
 RECENT = {"filter": "seen > now() - INTERVAL 9000 DAY"}
 LABELLED = {"filter": "episode IN (SELECT episode FROM robots.labels)"}
+STEPS = ["id >= 0", "id % 10 > 5"]
 SOURCES = {"vector.values", "vector.like", "vector.prompt", "vector.image"}
 # They govern how an answer comes about, and must leave that of a healthy cluster as it is.
 MANNERS = {"allow_partial", "priority"}
@@ -61,6 +62,7 @@ def fields_for(first, first_label):
         "aggregates": ({"last": "max(id)"}, {}),
         "order_by": ("id DESC", {}),
         "sample": ({"seed": 7, "key": ["id"]}, {}),
+        "clips": ({"by": ["episode"], "order": "id", "steps": STEPS, "within": 9}, {}),
         "rank": ("fusion", LIKE | WORDS),
         "weights": ({"text": 3}, FUSED),
         "cursor": ("that of the first hit", {}),
@@ -211,7 +213,7 @@ def test_no_field_is_ignored_beside_another(routes, route):
 NEVER = {
     "search": [],
     "batch": ["snapshot", "max_staleness_ms", "cursor"],
-    "mine": ["cursor", "count", "facets", "group_by", "aggregates", "among"],
+    "mine": ["cursor", "clips", "count", "facets", "group_by", "aggregates", "among"],
 }
 
 

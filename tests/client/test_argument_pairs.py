@@ -21,6 +21,8 @@ import lakepin
 
 TABLE = "robots.frames"
 WINDOW = {"by": "episode_id", "order": "captured_at", "around": "1s"}
+STEPS = ["frame_id < 99", "frame_id > 0"]
+CLIPS = {"by": ["episode_id"], "order": "frame_id", "steps": STEPS, "within": 9}
 SOURCES = {"like", "vector", "prompt", "image"}
 
 
@@ -75,6 +77,7 @@ def samples(lake, service):
         "distinct_by": Sample("episode_id", '"distinct_by":"episode_id"'),
         "order_by": Sample("force DESC", '"order_by":"force DESC"', shown=hits),
         "sample": Sample({"seed": 77, "key": ["frame_id"]}, '"seed":77', shown=hits),
+        "clips": Sample(CLIPS, '"steps":["frame_id < 99","frame_id > 0"]', shown=hits),
         "rank": Sample("fusion", '"rank":"fusion"', ["like", "text"]),
         "vector_weight": Sample(2.5, '"vector":2.5', fused),
         "text_weight": Sample(3.5, '"text":3.5', fused),
@@ -176,7 +179,12 @@ def flags_of(samples, folder):
     }
     flags["window"].needs = placed = ["window_by", "window_order"]
     flags["sample"].needs = ["sample_key"]
+    clipped = ["step", "within", "clips_by", "clips_order"]
     return flags | {
+        "step": Sample(STEPS, samples["clips"].sent, clipped, samples["clips"].shown),
+        "within": Sample("9", '"within":"9"', clipped),
+        "clips_by": Sample("episode_id", '"by":["episode_id"]', clipped),
+        "clips_order": Sample("frame_id", '"order":"frame_id"', clipped),
         "sample_key": Sample("frame_id", '"key":["frame_id"]', ["sample"]),
         "window_before": Sample("3s", '"before":"3s"', placed),
         "window_after": Sample("4s", '"after":"4s"', placed),
@@ -212,7 +220,9 @@ def test_the_command_ignores_no_flag(lake, service, samples, tmp_path, command):
         with listening(service) as (url, sent):
             for pair in ((first, second) for second in names if second > first):
                 given = [
-                    f"--{it.replace('_', '-')}={flags[it].value}" for it in with_needs(pair, flags)
+                    f"--{it.replace('_', '-')}={value}"
+                    for it in with_needs(pair, flags)
+                    for value in (STEPS if it == "step" else [flags[it].value])
                 ]
                 words = [it.removesuffix("=True") for it in given]
                 sent.clear()

@@ -23,6 +23,8 @@ pub struct Answer {
     pub body: AnswerBody,
     /// The selected columns, a row for each hit.
     pub rows: RecordBatch,
+    /// With `clips`, the bounds of each hit.
+    pub(crate) clips: Option<ArrayRef>,
     /// The share of the node's memory that large rows take.
     pub(crate) memory: Vec<Reservation>,
     /// For JSON that outgrows that share. Names and digits can take many times the room of the rows.
@@ -64,7 +66,7 @@ impl Encoding {
 impl Answer {
     /// The answer as an [`AnswerBody`].
     pub fn to_json(self) -> Result<Bytes, QueryError> {
-        let Self { body, rows, mut memory, for_json } = self;
+        let Self { body, rows, mut memory, for_json, .. } = self;
         let reserved_bytes = memory.iter().map(Reservation::bytes).sum::<u64>() as usize;
         let paid_bytes = reserved_bytes - reserved_bytes / ROW_COPIES;
         // To grow into that room, it would have to be copied.
@@ -81,7 +83,8 @@ impl Answer {
 
     /// The hits as an Arrow stream of one batch.
     pub fn to_arrow(self) -> Result<Bytes, QueryError> {
-        let bytes = arrow_stream(&hits_as_arrow(self.body, self.rows)?).map_err(unwritable)?;
+        let hits = with_clips(hits_as_arrow(self.body, self.rows)?, self.clips);
+        let bytes = hits.and_then(|hits| arrow_stream(&hits)).map_err(unwritable)?;
         Ok(Bytes::from_owner(Charged { bytes, _memory: self.memory }))
     }
 }
@@ -115,6 +118,19 @@ pub(crate) fn hits_as_arrow(
     let metadata = others.map(|(name, value)| (name, value.get().to_owned())).collect();
     let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
     RecordBatch::try_new(schema, columns).map_err(unwritable)
+}
+
+/// `hits` with a last column `_clip`, if there are `clips`.
+pub(crate) fn with_clips(
+    hits: RecordBatch,
+    clips: Option<ArrayRef>,
+) -> Result<RecordBatch, ArrowError> {
+    let Some(clips) = clips else { return Ok(hits) };
+    let (schema, mut columns, _) = hits.into_parts();
+    let mut fields = schema.fields().to_vec();
+    fields.push(Field::new(unique_name("_clip", &fields), clips.data_type().clone(), true).into());
+    columns.push(clips);
+    RecordBatch::try_new(Schema::new_with_metadata(fields, schema.metadata.clone()).into(), columns)
 }
 
 /// `name`, with more underscores if one of `fields` has it.
@@ -174,7 +190,7 @@ mod tests {
             let memory = vec![reserve().unwrap()];
             let (body, for_json) =
                 (AnswerBody::default(), pool.allowance(Priority::default(), Use::Json));
-            let bytes = encode(Answer { body, rows, memory, for_json }).unwrap();
+            let bytes = encode(Answer { body, rows, clips: None, memory, for_json }).unwrap();
             assert!(reserve().is_err());
             drop(bytes);
             assert!(reserve().is_ok());

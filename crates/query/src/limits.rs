@@ -58,3 +58,7 @@ pub const TEXT_COLUMNS: usize = 32;
 pub const STALENESS: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
 /// That of a request which names none, and so the promise.
 pub const DEFAULT_STALENESS_MS: u64 = 60_000;
+/// The steps of a clip.
+pub const CLIP_STEPS: std::ops::RangeInclusive<usize> = 2..=4;
+/// The rows of a clip's rarest step, and those of any other step that are held at a time.
+pub const STEP_ROWS: usize = 2_000_000;

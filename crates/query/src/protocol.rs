@@ -4,6 +4,7 @@
 mod counting;
 pub mod mining;
 mod ranking;
+pub mod steps;
 
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
@@ -237,6 +238,8 @@ pub enum SegmentTask {
     First { order: Order, window: Window, if_warm: bool },
     /// Each matching row, with its group.
     Test { distinct_by: Option<i32> },
+    /// The [`StepRows`](steps::StepRows), unless they are more than the limit.
+    Step(Arc<steps::StepSearch>),
     /// A [`Tally`] of the matching rows.
     Tally(Counting),
     /// The [`SelectedKeys`] of the matching rows.
@@ -267,7 +270,7 @@ impl SegmentTask {
             Self::Nearest { request, round, distinct_by, .. } => {
                 request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
             }
-            Self::Within { .. } | Self::Mine(_) | Self::Select(_) => false,
+            Self::Within { .. } | Self::Mine(_) | Self::Step(_) | Self::Select(_) => false,
             Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
@@ -311,6 +314,7 @@ impl SegmentTask {
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",
             Self::Mine(_) => "mine",
+            Self::Step(_) => "step",
             Self::Test { .. } => "test",
             Self::Tally(_) => "tally",
             Self::Select(_) => "subquery",

@@ -14,7 +14,7 @@ from . import export, iceberg
 from .errors import BadRequest, error_of
 from .export import Export, FilePath
 from .nodes import Node
-from .query import Query, encode, query_for
+from .query import Query, as_length, encode, query_for
 from .result import Result
 
 if TYPE_CHECKING:
@@ -138,13 +138,7 @@ def mining_for(
     if not isinstance(window, Mapping):
         example = {"by": "episode_id", "order": "captured_at", "around": "2s"}
         raise BadRequest(f"window: give a dictionary such as {example}, not {window!r:.100}")
-    return mining | {"window": {name: _as_length(it) for name, it in window.items()}}
-
-
-def _as_length(value: Any) -> Any:
-    if isinstance(value, timedelta):
-        return f"{value // timedelta(microseconds=1)} microseconds"
-    return value
+    return mining | {"window": {name: as_length(it) for name, it in window.items()}}
 
 
 def receive(

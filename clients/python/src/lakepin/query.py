@@ -4,7 +4,7 @@ import base64
 import json
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Any, Literal, Protocol, TypedDict, cast
 
 from .errors import BadRequest
@@ -24,6 +24,16 @@ class Sample(TypedDict):
 
     seed: int
     key: str | Sequence[str]
+
+
+class Clips(TypedDict):
+    """Each group's first rows that meet the `steps` in turn, by rising `order`."""
+
+    by: str | Sequence[str]
+    order: str
+    steps: Sequence[str]
+    within: str | float | timedelta
+    """How far the last step may lie after the first."""
 
 
 class Query(TypedDict, total=False):
@@ -69,6 +79,8 @@ class Query(TypedDict, total=False):
     order_by: str | None
     sample: Sample | None
     """Ranks the matches in a fair order, as in `{"seed": 7, "key": ["frame_id"]}`."""
+    clips: Clips | None
+    """Finds sequences. Each hit is a clip's first row, with its `start` and `end` in `_clip`."""
     rank: Literal["fusion"] | None
     vector_weight: float | None
     """How much the vector ranking counts under fusion. The default is 1."""
@@ -145,6 +157,8 @@ def request_for(query: Query) -> dict[str, Any]:
         value = as_text(value)
         if name == "vector":
             value = _one_vector(value)
+        if name == "clips" and isinstance(value, Mapping):
+            value = {part: as_length(it) for part, it in value.items()}
         if name == "image":
             value = in_base64(value)
         if name in _PARTS:
@@ -155,6 +169,12 @@ def request_for(query: Query) -> dict[str, Any]:
     if len(request.get("snapshot", ())) > 1:
         raise BadRequest("give only one of `at_least`, `snapshot`, `ref` and `as_of`")
     return request
+
+
+def as_length(value: Any) -> Any:
+    if isinstance(value, timedelta):
+        return f"{value // timedelta(microseconds=1)} microseconds"
+    return value
 
 
 def refuse(query: Query, names: Iterable[str], reason: str) -> None:

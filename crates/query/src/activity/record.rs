@@ -161,6 +161,7 @@ fn shape_of(request: &SearchRequest) -> String {
         ("distinct_by", request.distinct_by.is_some()),
         ("order_by", request.order_by.is_some()),
         ("sample", request.sample.is_some()),
+        ("clips", request.clips.is_some()),
         ("rank", request.rank.is_some()),
         ("cursor", request.cursor.is_some()),
         ("snapshot", request.snapshot.is_some()),

@@ -91,7 +91,7 @@ impl RequestShape {
         let magnitude = |size: u64| size.checked_ilog2().map(|bits| bits / 2);
         let sizes = [request.limit.unwrap_or(0), expression_bytes(request) as u64 / 256];
         let parts = (request.vector.is_some(), request.text.is_some(), request.filter.is_some());
-        let order = (order_by, request.sample.is_some());
+        let order = (order_by, request.sample.is_some(), request.clips.is_some());
         let outputs = (select, facets, distinct_by, order, rank, count, exact);
         let digest = FixedState::default().hash_one((table, parts, outputs, sizes.map(magnitude)));
         Self { client, digest }

@@ -133,6 +133,18 @@ pub struct Hit {
     /// Under fusion, the row's BM25, if the text ranking reached it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text_score: Option<f64>,
+    /// With `clips`, where the clip lies whose first row this is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clip: Option<Box<ClipBounds>>,
+}
+
+/// The values of `order` at a clip's two ends.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClipBounds {
+    /// That of its first step.
+    pub start: serde_json::Value,
+    /// That of its last step.
+    pub end: serde_json::Value,
 }
 
 /// A segment or a data file that a partial answer left out. With neither, a vector search did without the index's directory.

@@ -12,8 +12,8 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::{
-    ClipWindow, Sample, Since, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights,
-    parse_time,
+    ClipSearch, ClipWindow, Sample, Since, SnapshotChoice, SnapshotId, TextSearch, VectorSearch,
+    Weights, parse_time,
 };
 use crate::limits::{AGGREGATES, BATCH_QUERIES, EXAMPLES, FACETS, GROUP_BY, KEY_COLUMNS, SELECTED};
 
@@ -208,6 +208,13 @@ pub(super) fn text<'de, D: Deserializer<'de>>(field: D) -> Result<Option<TextSea
 
 pub(super) fn window<'de, D: Deserializer<'de>>(field: D) -> Result<Option<ClipWindow>, D::Error> {
     object(field, r#"{"by": "episode_id", "order": "captured_at", "around": "2s"}"#)
+}
+
+pub(super) fn clips<'de, D: Deserializer<'de>>(field: D) -> Result<Option<ClipSearch>, D::Error> {
+    object(
+        field,
+        r#"{"by": ["episode_id"], "order": "captured_at", "steps": ["…", "…"], "within": "3s"}"#,
+    )
 }
 
 pub(super) fn sample<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Sample>, D::Error> {

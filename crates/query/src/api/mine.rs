@@ -14,7 +14,7 @@ use utoipa::{PartialSchema, ToSchema};
 use super::{SearchRequest, fields};
 
 /// The fields of a search that have no meaning here.
-const NOT_MINED: [&str; 5] = ["cursor", "count", "facets", "group_by", "aggregates"];
+const NOT_MINED: [&str; 6] = ["cursor", "clips", "count", "facets", "group_by", "aggregates"];
 
 /// A search for up to a million hits, which come as one Arrow stream.
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
@@ -77,7 +77,7 @@ pub struct ClipWindow {
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 #[expect(dead_code, reason = "it only describes the field")]
-enum Around {
+pub(super) enum Around {
     Time(String),
     Number(f64),
 }
@@ -94,7 +94,9 @@ pub struct MineProgress {
 }
 
 /// A number keeps its digits, which a double might round.
-fn text_or_number<'de, D: Deserializer<'de>>(field: D) -> Result<Option<String>, D::Error> {
+pub(super) fn text_or_number<'de, D: Deserializer<'de>>(
+    field: D,
+) -> Result<Option<String>, D::Error> {
     let json = Box::<RawValue>::deserialize(field)?;
     match json.get().as_bytes().first() {
         Some(b'"' | b'n') => serde_json::from_str(json.get()).map_err(Error::custom),

@@ -19,7 +19,8 @@ mod time;
 
 pub use activity::{Activity, Cancelled, ClientUsage, RunningQuery};
 pub use answer::{
-    AggregateGroup, AnswerBody, Explain, Facet, Hit, LeftOut, Skipped, SnapshotName, Stage,
+    AggregateGroup, AnswerBody, ClipBounds, Explain, Facet, Hit, LeftOut, Skipped, SnapshotName,
+    Stage,
 };
 pub use batch::{BatchLine, BatchRequest};
 pub use body::{parse_body, without_byte_order_mark};
@@ -32,8 +33,8 @@ pub(crate) use reading::Note;
 pub use reading::{Reading, SearchedColumn};
 pub(crate) use request::may_read_a_table;
 pub use request::{
-    Combine, Priority, Rank, Sample, SearchRequest, SnapshotChoice, SnapshotId, TextMode,
-    TextSearch, VectorSearch, Weights,
+    ClipSearch, Combine, Priority, Rank, Sample, SearchRequest, SnapshotChoice, SnapshotId,
+    TextMode, TextSearch, VectorSearch, Weights,
 };
 pub use sides::{SideNames, SideSnapshot, SideSnapshots, Since, sides_to_repeat};
 pub use status::{

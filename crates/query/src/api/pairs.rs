@@ -7,10 +7,10 @@
 use iceberg::spec::MAIN_BRANCH;
 
 use super::{
-    BatchRequest, ClipWindow, Combine, ErrorCode, MineRequest, Priority, QueryError, SearchRequest,
-    SnapshotChoice, TextSearch, VectorSearch, may_read_a_table, parse_body,
+    BatchRequest, ClipSearch, ClipWindow, Combine, ErrorCode, MineRequest, Priority, QueryError,
+    SearchRequest, SnapshotChoice, TextSearch, VectorSearch, may_read_a_table, parse_body,
 };
-use crate::limits::DEFAULT_STALENESS_MS;
+use crate::limits::{CLIP_STEPS, DEFAULT_STALENESS_MS};
 
 /// Whether it is broken, the field at fault, and the reason.
 type Rule = (bool, &'static str, &'static str);
@@ -25,6 +25,7 @@ impl SearchRequest {
     pub(crate) fn check_pairs(&self) -> Result<(), QueryError> {
         let Self { vector, text, rank, weights, order_by, distinct_by, group_by, .. } = self;
         let is_normal = self.priority == Some(Priority::Normal);
+        self.clips.iter().try_for_each(|clips| clips.check_pairs(self))?;
         vector.iter().try_for_each(VectorSearch::check_pairs)?;
         text.iter().try_for_each(TextSearch::check_pairs)?;
         check([
@@ -140,6 +141,11 @@ impl MineRequest {
         let has_per = !self.mining.per.is_empty();
         check([
             (search.cursor.is_some(), "cursor", "`mine` gives all its hits in one stream"),
+            (
+                search.clips.is_some(),
+                "clips",
+                "`mine` gives rows: export the clips of a `search`, or use `window`",
+            ),
             (search.count, "count", NO_COUNTS),
             (!search.aggregates.is_empty(), "aggregates", NO_COUNTS),
             (!search.group_by.is_empty(), "group_by", NO_COUNTS),
@@ -164,6 +170,41 @@ impl MineRequest {
         ])?;
         self.mining.window.iter().try_for_each(ClipWindow::check_pairs)?;
         search.check_pairs()
+    }
+}
+
+impl ClipSearch {
+    fn check_pairs(&self, search: &SearchRequest) -> Result<(), QueryError> {
+        let SearchRequest { vector, order_by, sample, distinct_by, since, .. } = search;
+        let has_facets = search.facets.iter().flatten().next().is_some();
+        check([
+            (
+                vector.is_some(),
+                "clips",
+                "they cannot be searched by an example or a `vector`: give `steps` alone",
+            ),
+            (!CLIP_STEPS.contains(&self.steps.len()), "clips", "give two to four `steps`"),
+            (
+                self.within.is_none(),
+                "clips",
+                "say `within` how long the last step follows the first",
+            ),
+            (
+                order_by.is_some() || sample.is_some() || distinct_by.is_some(),
+                "clips",
+                "each group gives one, in the order of `by`: leave out `order_by`, `sample` and `distinct_by`",
+            ),
+            (
+                has_facets || search.has_aggregates(),
+                "clips",
+                "only `count` counts them: leave out `facets`, `group_by` and `aggregates`",
+            ),
+            (
+                since.is_some(),
+                "clips",
+                "`since` tells which rows are new, but a new clip may have old rows",
+            ),
+        ])
     }
 }
 

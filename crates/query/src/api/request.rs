@@ -8,6 +8,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
+use super::mine::{Around, text_or_number};
 use super::{Encoded, Reading, SideSnapshots, Since, fields, sides};
 
 /// One query. Any of `vector`, `text` and `filter` may be absent.
@@ -98,6 +99,9 @@ pub struct SearchRequest {
     /// Ranks the matches in a fair order that the seed fixes, for a query without a vector or `order_by`.
     #[serde(default, deserialize_with = "fields::sample", skip_serializing_if = "Option::is_none")]
     pub sample: Option<Sample>,
+    /// Finds sequences of rows. The filter and the text then restrict all their rows.
+    #[serde(default, deserialize_with = "fields::clips", skip_serializing_if = "Option::is_none")]
+    pub clips: Option<ClipSearch>,
     /// How to combine the vector and text rankings.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rank: Option<Rank>,
@@ -158,7 +162,13 @@ impl SearchRequest {
     /// Its SQL that may hold conditions.
     pub fn conditions(&self) -> impl Iterator<Item = &str> {
         let examples = self.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike));
-        self.filter.iter().chain(examples).chain(self.aggregates.values()).map(String::as_str)
+        let steps = self.clips.iter().flat_map(|it| &it.steps);
+        self.filter
+            .iter()
+            .chain(examples)
+            .chain(steps)
+            .chain(self.aggregates.values())
+            .map(String::as_str)
     }
 }
 
@@ -177,6 +187,24 @@ pub struct Sample {
     /// Up to four filter columns that tell rows apart, such as `frame_id`.
     #[serde(deserialize_with = "fields::key")]
     pub key: Vec<String>,
+}
+
+/// Each group's first run of rows that meet the `steps` in turn. The hits are those clips' first rows.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClipSearch {
+    /// One to four filter columns, whose values together make a group, such as `episode_id`.
+    #[serde(deserialize_with = "fields::key")]
+    pub by: Vec<String>,
+    /// A filter column of numbers or times, such as `captured_at`.
+    pub order: String,
+    /// Two to four filters, which match rows of one group in strictly rising `order`.
+    #[serde(default, deserialize_with = "fields::filters")]
+    pub steps: Vec<String>,
+    /// How far the last step may lie after the first: a length of time such as `3s`, or a number.
+    #[serde(default, deserialize_with = "text_or_number", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Around>)]
+    pub within: Option<String>,
 }
 
 /// The vector to rank by: one of `values`, `like`, `prompt` and `image`.

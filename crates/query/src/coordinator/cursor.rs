@@ -152,6 +152,7 @@ fn ranking(table: &str, request: &SearchRequest) -> Vec<u8> {
     let mut bytes = to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank, weights));
     bytes.extend(request.since.iter().flat_map(to_bytes));
     bytes.extend(request.sample.iter().flat_map(|sample| to_bytes(&("sample", sample))));
+    bytes.extend(request.clips.iter().flat_map(|clips| to_bytes(&("clips", clips))));
     bytes
 }
 

@@ -8,6 +8,7 @@ mod aim;
 mod any_example;
 mod batch;
 mod cells;
+mod clips;
 mod cursor;
 mod describe;
 mod directory;

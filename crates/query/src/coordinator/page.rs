@@ -45,5 +45,6 @@ pub fn hit(Address { file, position }: Address, score: Option<f64>) -> Hit {
         position,
         vector_score: None,
         text_score: None,
+        clip: None,
     }
 }

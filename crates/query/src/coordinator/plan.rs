@@ -4,7 +4,8 @@ use chrono::{DateTime, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
-    Expression, Pick, Predicate, check_single_valued, resolve_column, resolve_indexed,
+    Expression, Pick, Predicate, ValueReach, check_single_valued, column_type, resolve_column,
+    resolve_indexed,
 };
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::Metric;
@@ -14,7 +15,8 @@ use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
 use crate::api::{
-    Combine, ErrorCode, QueryError, Sample, SearchRequest, TextMode, TextSearch, VectorSearch,
+    ClipSearch, Combine, ErrorCode, QueryError, Sample, SearchRequest, TextMode, TextSearch,
+    VectorSearch,
 };
 use crate::limits;
 use crate::mount::View;
@@ -37,8 +39,20 @@ pub struct Plan {
     /// What each facet counts by, and the type of its values.
     pub facets: Vec<(Expression, Type)>,
     pub aggregates: Option<Aggregates>,
+    /// If present, they take the place of the ranking and of the counts.
+    pub clips: Option<ClipPlan>,
     /// What `now()` stands for, if a filter uses it.
     pub now: Option<DateTime<Utc>>,
+}
+
+#[derive(Debug)]
+pub struct ClipPlan {
+    pub by: Vec<i32>,
+    pub order: i32,
+    /// The type of `order`.
+    pub kind: Type,
+    pub steps: Vec<Predicate>,
+    pub within: ValueReach,
 }
 
 #[derive(Debug)]
@@ -107,6 +121,7 @@ impl Plan {
                 .transpose()?,
             facets: facets.iter().map(|name| names.facet(name)).try_collect()?,
             aggregates: Aggregates::new(request, names.schema, &names.columns.filters, context)?,
+            clips: request.clips.as_ref().map(|clips| names.clips(clips)).transpose()?,
             now: context.now.used(),
         })
     }
@@ -120,6 +135,7 @@ impl Plan {
             (None, None) => "take all live rows",
         };
         let ranking = match &self.ranking {
+            _ if self.clips.is_some() => "list the rarest step, and the others near it",
             RankBy::Nearest(_) if self.exact => {
                 "scan every matching row, rerank by the table's vectors all that may be hits"
             }
@@ -266,6 +282,26 @@ impl<'a> Names<'a> {
             ));
         }
         Ok(Order::Column { field: self.scalar("order_by", name)?, descending })
+    }
+
+    fn clips(&self, ClipSearch { by, order, steps, within }: &ClipSearch) -> Result<ClipPlan> {
+        let by = by.iter().map(|name| self.scalar("clips.by", name)).try_collect()?;
+        let order = self.scalar("clips.order", order)?;
+        let kind =
+            column_type(self.schema, order).ok_or_else(|| bad("clips.order", "it has no type"))?;
+        let within = lakepin_sql::reach(within.as_deref().unwrap_or_default(), &kind);
+        let within = within.map_err(|cause| bad("clips", cause))?;
+        let step = |(index, sql): (usize, &String)| {
+            lakepin_sql::predicate_at(sql, self.schema, &self.columns.filters, self.context)
+                .map_err(|cause| bad(&format!("clips.steps[{index}]"), cause))
+        };
+        Ok(ClipPlan {
+            by,
+            order,
+            kind,
+            steps: steps.iter().enumerate().map(step).try_collect()?,
+            within,
+        })
     }
 
     fn sample(&self, Sample { seed, key }: &Sample) -> Result<Order> {

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::aggregates::Aggregates;
 use super::aim::Aim;
 use super::cells::CellSearcher;
+use super::clips::ClipFinder;
 use super::cursor::{Cursor, PagingProgress};
 use super::directory::DirectoryLookup;
 use super::dispatch::{Dispatch, DispatchRules};
@@ -148,8 +149,14 @@ impl<'a> Query<'a> {
             }
             _ => None,
         };
+        let mut clips = None;
         let found = async {
             match &aim {
+                _ if let Some(finder) = self.clip_finder() => {
+                    let (page, counted, bounds) = Box::pin(finder.answer()).await?;
+                    clips = Some(bounds);
+                    Ok((page, counted))
+                }
                 Some(aim) if self.plan.max_distance.is_some() => {
                     Box::pin(self.within_distance().answer_within(aim)).await
                 }
@@ -195,7 +202,7 @@ impl<'a> Query<'a> {
             explain: request.explain.then(|| trace.explain(&self.plan, version)),
             ..about
         };
-        Ok(Answer { body, rows, memory, for_json: node.admission.allowance(Use::Json) })
+        Ok(Answer { body, rows, clips, memory, for_json: node.admission.allowance(Use::Json) })
     }
 
     /// The parts of an answer that tell how the query was read, and on which snapshot.
@@ -311,6 +318,19 @@ impl Query<'_> {
         }
     }
 
+    fn clip_finder(&self) -> Option<ClipFinder<'_>> {
+        let Self { plan, progress, request, .. } = self;
+        let (clips, counts) = (plan.clips.as_ref()?, request.count);
+        Some(ClipFinder {
+            exact: self.exact(),
+            fetcher: self.fetcher(),
+            plan,
+            clips,
+            progress,
+            counts,
+        })
+    }
+
     fn counter(&self) -> MatchCounter<'_> {
         let Self { dispatch, request, plan, .. } = self;
         let tallies = TallyCollector { dispatch, directory: self.directory() };
@@ -332,10 +352,11 @@ impl Query<'_> {
 }
 
 /// A fused score follows from the ranks of all rows, so leaving any out would falsify it. The same
-/// holds for what is worked out from all the rows within `max_distance`. And where the cursor does
+/// holds for what is worked out from all the rows within `max_distance`, and for clips. And where the cursor does
 /// not list a page's groups, later pages take it to have returned all that it passed.
 fn may_skip(request: &SearchRequest, plan: &Plan, progress: &PagingProgress) -> bool {
     request.allow_partial
+        && plan.clips.is_none()
         && match plan.ranking {
             RankBy::Fusion(_) => false,
             RankBy::Nearest(_) => !needs_all_within(request, plan, progress),

@@ -11,6 +11,7 @@ mod runs;
 mod sample;
 mod select;
 mod session;
+mod steps;
 mod tally;
 mod ties;
 mod waits;
@@ -141,6 +142,7 @@ impl Searcher {
             &SegmentTask::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
+            SegmentTask::Step(search) => Box::pin(leaf.step_rows(search)).await,
             SegmentTask::Tally(counting) => leaf.tally(counting).await,
             SegmentTask::Select(selecting) => Box::pin(leaf.select(selecting)).await,
             SegmentTask::Extents(fields) => {

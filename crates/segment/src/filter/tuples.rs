@@ -48,6 +48,38 @@ impl FilterColumns<'_> {
         Ok(())
     }
 
+    /// Shows `visit` each row `among` some that has a value in all of `by` and a number in `order`, while it
+    /// returns true. It gets the number of the row's group, the group's values at its first row, that
+    /// number of `order` and the row. Groups are numbered from 0 as they come. Takes one wave.
+    pub fn for_each_in_group(
+        self,
+        (by, order): (&[i32], i32),
+        among: &RowSet,
+        mut visit: impl FnMut((usize, Option<Vec<Key>>), i128, u32) -> bool,
+    ) -> Result<()> {
+        let values = self.values_of(&[by, &[order]].concat())?;
+        let (mut groups, mut ranks) = (HashMap::<Vec<u32>, usize>::default(), Vec::new());
+        go_on(among.len() as usize)?;
+        for row in among.iter() {
+            ranks.clear();
+            ranks.extend((0..by.len()).map(|column| values.rank(column, row)));
+            let Some(Key::Number(value)) =
+                values.value(by.len(), row).filter(|_| !ranks.contains(&0))
+            else {
+                continue;
+            };
+            let group = groups.get(&ranks).map(|number| (*number, None)).unwrap_or_else(|| {
+                groups.insert(ranks.clone(), groups.len());
+                let keys = (0..by.len()).map(|column| Some(values.value(column, row)?.owned()));
+                (groups.len() - 1, keys.collect())
+            });
+            if !visit(group, value, row) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// The rows whose tuple of `fields` is `listed`. Takes one wave.
     pub(super) fn rows_with_tuples(self, fields: &[i32], listed: &KeyList) -> Result<RowSet> {
         let (values, mut tuple, mut found) = (self.values_of(fields)?, Vec::new(), Vec::new());
@@ -85,10 +117,13 @@ impl RowValues {
         self.0[column].as_ref().map_or(0, |it| it.rank_at(row / WORD_ROWS, row % WORD_ROWS))
     }
 
+    fn value(&self, column: usize, row: u32) -> Option<KeyRef<'_>> {
+        self.0[column].as_ref()?.value(self.rank(column, row))
+    }
+
     fn write(&self, row: u32, columns: std::ops::Range<usize>, tuple: &mut Vec<u8>) {
         for column in columns {
-            let value = self.0[column].as_ref().and_then(|it| it.value(self.rank(column, row)));
-            write_part(value, tuple);
+            write_part(self.value(column, row), tuple);
         }
     }
 }

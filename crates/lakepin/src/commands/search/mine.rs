@@ -37,6 +37,7 @@ const OTHER_HITS: &str = "reading: the ranking is approximate";
     mut_arg("max_distance", |it| it.help("Only rows whose score is at most this match")),
     mut_args(|it| match it.get_id().as_str() {
         "cursor" | "count" | "facets" | "group_by" | "aggregate" | "allow_partial" => it.hide(true),
+        "step" | "within" | "clips_by" | "clips_order" => it.hide(true),
         _ => it,
     }),
 )]

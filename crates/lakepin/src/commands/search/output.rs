@@ -370,16 +370,18 @@ fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
     let Some(first) = hits.first() else { return Ok(String::new()) };
     let mut table = crate::commands::plain_table();
     let names = cells(first.row.get().as_bytes())?.into_keys();
-    table.set_header(
-        first
-            .score
-            .map(|_| "score".to_owned())
-            .into_iter()
-            .chain(names.map(|name| printable(&name))),
-    );
+    let about = first
+        .score
+        .map(|_| "score")
+        .into_iter()
+        .chain(first.clip.iter().flat_map(|_| ["start", "end"]));
+    table.set_header(about.map(str::to_owned).chain(names.map(|name| printable(&name))));
     for hit in hits {
+        let score = hit.score.map(|score| format!("{score:.4}"));
+        let bounds = hit.clip.iter().flat_map(|clip| [&clip.start, &clip.end]);
+        let bounds = bounds.map(|it| it.as_str().map_or_else(|| it.to_string(), printable));
         let values = cells(hit.row.get().as_bytes())?.into_values().map(shown);
-        table.add_row(hit.score.map(|score| format!("{score:.4}")).into_iter().chain(values));
+        table.add_row(score.into_iter().chain(bounds).chain(values));
     }
     Ok(table.trim_fmt() + "\n")
 }

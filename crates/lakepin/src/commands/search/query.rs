@@ -9,8 +9,8 @@ use chrono::{DateTime, Utc};
 use itertools::Itertools;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    Combine, Rank, Sample, SearchRequest, SideSnapshot, Since, SnapshotChoice, SnapshotId,
-    TextMode, parse_time,
+    ClipSearch, Combine, Rank, Sample, SearchRequest, SideSnapshot, Since, SnapshotChoice,
+    SnapshotId, TextMode, parse_time,
 };
 use serde::de::DeserializeOwned;
 
@@ -121,6 +121,18 @@ pub struct QueryArgs {
     /// The filter columns that tell rows apart for --sample, such as frame_id
     #[arg(long, value_name = "COL,…")]
     sample_key: Option<Vec<ColumnList>>,
+    /// Find clips whose rows meet two to four such filters in turn. Repeat it for each
+    #[arg(long, value_name = "FILTER", allow_hyphen_values = true)]
+    step: Vec<String>,
+    /// How far a clip's last step may lie after its first: a length of time such as 3s, or a number
+    #[arg(long, value_name = "LENGTH")]
+    within: Option<String>,
+    /// The filter columns that a clip's rows share, such as episode_id
+    #[arg(long, value_name = "COL,…")]
+    clips_by: Option<Vec<ColumnList>>,
+    /// The filter column in which the steps follow each other, such as captured_at
+    #[arg(long, value_name = "COL")]
+    clips_order: Option<String>,
     /// Combine the vector and text rankings
     #[arg(long, value_name = "HOW", value_parser = ["fusion"])]
     rank: Option<String>,
@@ -272,6 +284,20 @@ impl QueryArgs {
             (None, None) => None,
             _ => bail!(exit::usage("--sample and --sample-key need each other")),
         };
+        let recorded = base.clips.unwrap_or_default();
+        let clips = ClipSearch {
+            by: names(&self.clips_by).unwrap_or(recorded.by),
+            order: self.clips_order.unwrap_or(recorded.order),
+            steps: if self.step.is_empty() { recorded.steps } else { self.step },
+            within: self.within.or(recorded.within),
+        };
+        let clips = Some(clips).filter(|clips| *clips != ClipSearch::default());
+        ensure!(
+            clips.as_ref().is_none_or(|it| !it.by.is_empty() && !it.order.is_empty()),
+            exit::usage(
+                "clips need --clips-by, --clips-order, --within and a --step for each step"
+            )
+        );
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
         Ok(SearchRequest {
             side_snapshots,
@@ -294,6 +320,7 @@ impl QueryArgs {
             facets: names(&self.facets).or(base.facets),
             order_by: self.order_by.or(base.order_by),
             sample,
+            clips,
             rank: self.rank.map(|_| Rank::Fusion).or(base.rank),
             weights,
             cursor: self.cursor.or(base.cursor),

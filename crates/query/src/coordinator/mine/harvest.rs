@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -15,7 +14,7 @@ use super::outlet::{Outlet, rows_piece};
 use super::plan::MinePlan;
 use super::steps::Steps;
 use crate::admission::{Admission, Reservation, Use};
-use crate::answer::{hits_as_arrow, unique_name};
+use crate::answer::{self, hits_as_arrow};
 use crate::api::{AnswerBody, ErrorCode, LeftOut};
 use crate::coordinator::page::{Rest, hit};
 use crate::coordinator::query::Query;
@@ -206,16 +205,8 @@ pub fn no_rows(
     with_clips(hits_as_arrow(about, rows)?, plan, &[])
 }
 
-/// Adds the column `_clip`, with more underscores if that name is taken.
+/// Adds the numbers of the clips of its `rows`, if there is a window.
 fn with_clips(batch: RecordBatch, plan: &MinePlan, rows: &[HarvestedRow]) -> Result<RecordBatch> {
-    if plan.window.is_none() {
-        return Ok(batch);
-    }
-    let (schema, mut columns, _) = batch.into_parts();
-    let name = unique_name("_clip", schema.fields());
-    let fields =
-        schema.fields().iter().cloned().chain([Field::new(name, DataType::Int64, true).into()]);
-    columns.push(Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.clip.into()))));
-    let schema = Schema::new_with_metadata(fields.collect_vec(), schema.metadata.clone());
-    Ok(RecordBatch::try_new(schema.into(), columns)?)
+    let numbers = || Int64Array::from_iter_values(rows.iter().map(|row| row.clip.into()));
+    Ok(answer::with_clips(batch, plan.window.as_ref().map(|_| Arc::new(numbers()) as _))?)
 }

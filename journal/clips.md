@@ -1,0 +1,29 @@
+# Sequences of rows
+
+## Problem
+
+In a model's trial, "a slip, then a regrasp within 3 s" needed an export and a self-join. That gave 119 episodes, where the nearest subquery gave 164. The answer should be exact, and its cost should follow the rarest step's matches.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Outcome |
+|---|---|
+| Each segment finds its own clips | Wrong, since the frames of an episode lie in many segments |
+| Each segment sends a summary of each group: its first and last partial runs | Interleaved segments have no first and last part of a group |
+| The coordinator gets all rows of all steps | Right, but `force > 1` beside a rare slip would send much of the table |
+| All rows of the rarest step, then those of the others near them | Chosen |
+
+## Choice
+
+The steps are counted first, which the nodes cache. The other steps get the rare rows' groups as a filter, so the directory rules segments out, and their ranges of `order`, so few rows travel.
+A row's group and order come from the values by row that aggregates already cache. Groups are read in lots in their own order, so a page ends early, and a lot whose other steps have too many rows is halved.
+
+For each row of the last step in turn, the latest start is found by going back through the steps. The first that is near enough is the clip that ends first and starts last.
+
+## What remains
+
+- Every page lists the rarest step again, from its own first group on.
+- The other steps are still matched in whole segments, and each of their rows in a wanted group is looked at.
+- Clips by example were not built, and are refused.
