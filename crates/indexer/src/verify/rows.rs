@@ -13,6 +13,7 @@ use itertools::Itertools;
 use lakepin_blocks::Reads;
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{Projection, Scan, ScanOptions};
+use lakepin_segment::filter::elements_of;
 use lakepin_segment::vector::{Approximate, Metric, values};
 use lakepin_segment::{Columns, Segment, SegmentBuilder};
 use lakepin_version::{Root, SegmentEntry};
@@ -128,7 +129,11 @@ impl ColumnChecker {
             live.sums.get(field).unwrap_or(&0) != indexed.sums.get(field).unwrap_or(&0)
         };
         differing.extend(self.columns.fields().into_iter().filter(differs));
-        let name = |field: i32| self.schema.name_by_field_id(field.abs());
+        let name = |field: i32| {
+            let mut filters = self.columns.filters.iter().copied();
+            let list = filters.find(|list| elements_of(&self.schema, *list) == Some(field));
+            self.schema.name_by_field_id(list.unwrap_or(field.abs()))
+        };
         let names = differing.into_iter().filter_map(name).unique();
         let mut faults = names.map(|name| format!("its values of {name}")).collect_vec();
         let has_other_fingerprints =

@@ -122,9 +122,12 @@ async fn nested_fields_evolve() {
     let DataType::List(element) = in_list.schema().field(0).data_type() else { panic!() };
     let values = Arc::new(Int32Array::from(vec![Some(2), None, Some(2)]));
     let offsets = arrow::buffer::OffsetBuffer::from_lengths([3, 0]);
-    file.check(&in_list, &[Arc::new(ListArray::new(element.clone(), offsets, values, None))]).await;
+    let expected = [Arc::new(ListArray::new(element.clone(), offsets, values, None)) as _];
+    file.check(&in_list, &expected).await;
+    let elements = Projection::new(&schema(&with_default), &[-11], None).unwrap();
+    file.check(&elements, &expected).await;
 
-    for id in [4, 9, -6, -7] {
+    for id in [4, 9, -4, -7, -9, -10] {
         assert!(matches!(Projection::new(&schema(later), &[id], None), Err(Error::Invalid(_))));
     }
 }
