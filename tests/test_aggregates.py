@@ -115,6 +115,16 @@ def test_random_queries_equal_duckdb(service, table, seed):
         check(database, f"robots.typed WHERE {request['filter']}", request, answer)
 
 
+def test_counts_of_distinct_values_equal_duckdb(service, table):
+    rng, database = random.Random(3), database_of(table)
+    for value in [*COARSE, *FINE]:
+        keys = rng.sample(COARSE, rng.randrange(3)) + rng.sample(FINE, rng.random() < 0.2)
+        aggregates = {"values": f"count(DISTINCT {value})", "other": some_aggregate(rng)}
+        request = {"filter": rng.choice(FILTERS), "group_by": keys, "aggregates": aggregates}
+        answer = service.search(table, **request, limit=0)
+        check(database, f"robots.typed WHERE {request['filter']}", request, answer)
+
+
 def test_a_long_chain_in_an_aggregate_ends_no_node(service, table):
     """H135."""
     chain = " OR ".join(["flag"] * 10_000)
@@ -122,7 +132,7 @@ def test_a_long_chain_in_an_aggregate_ends_no_node(service, table):
     found = service.search(table, aggregates=sums, limit=0)["aggregates"][0]["values"]
     assert found["long"] == found["short"] > 0
     with pytest.raises(Refused, match="not supported as an aggregate"):
-        service.search(table, aggregates={"n": f"count(DISTINCT id{'+1' * 3000})"}, limit=0)
+        service.search(table, aggregates={"n": f"sum(DISTINCT id{'+1' * 3000})"}, limit=0)
 
 
 def test_an_aggregate_may_have_as_many_patterns_as_a_filter(service, clips):
@@ -348,7 +358,9 @@ def test_what_has_no_meaning_is_refused(service, table):
         ({"aggregates": {"a": ""}}, "aggregates.a: it is empty"),
         ({"aggregates": {"a": "few"}}, "write count(*)"),
         ({"aggregates": {"a": "median(few)"}}, "write count(*)"),
-        ({"aggregates": {"a": "count(DISTINCT few)"}}, "write count(*)"),
+        ({"aggregates": {"a": "sum(DISTINCT few)"}}, "write count(*)"),
+        ({"aggregates": {"a": "count(DISTINCT few, flag)"}}, "write count(*)"),
+        ({"aggregates": {"a": "count(DISTINCT tags)"}}, "is a list"),
         ({"aggregates": {"a": "count(*) FILTER (WHERE flag)"}}, "aggregates.a"),
         ({"aggregates": {"a": "sum(few) OVER ()"}}, "write count(*)"),
         ({"aggregates": {"a": "sum(few) / count(*)"}}, "write count(*)"),

@@ -9,10 +9,10 @@ use crate::binder::{Binder, Purpose};
 use crate::context::Context;
 use crate::literal::ComparedType;
 use crate::operand::{FilterColumn, Operand};
-use crate::syntax::{any_arguments, bare, is_condition, plain_arguments};
+use crate::syntax::{any_arguments, bare, distinct_argument, is_condition, plain_arguments};
 use crate::{parsed, tokenize};
 
-const AGGREGATES: &str = "write count(*), or count, sum, avg, min or max of a filter column, \
+const AGGREGATES: &str = "write count(*), count(DISTINCT column), or count, sum, avg, min or max of a filter column, \
     or sum or avg of a condition, as in avg(outcome = 'failure')";
 
 type BoundAggregate = Result<Aggregate, FilterError>;
@@ -44,6 +44,15 @@ fn measure_call(grouping: &mut Grouping, binder: &Binder, call: &ast::Function) 
         Some(&[argument]) => without_cast(argument),
         _ if name == "count" && is_of_all_rows(call) => {
             return count(grouping, Condition::Constant(true));
+        }
+        _ if name == "count"
+            && let Some(argument) = distinct_argument(call) =>
+        {
+            let Operand::Column(column) = binder.scalar(argument)? else {
+                return Err(refused(call, AGGREGATES));
+            };
+            let measure = grouping.place_of(Measure::Distinct(column.expression()?));
+            return Ok(Aggregate { measure, form: AggregateForm::Count });
         }
         _ => return Err(refused(call, AGGREGATES)),
     };

@@ -1,7 +1,8 @@
 //! What an expression looks like, whatever its names mean.
 
 use sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, UnaryOperator,
 };
 
 use crate::comparison::Comparison;
@@ -77,6 +78,21 @@ pub(crate) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
 
 /// The same, also if they have names or are `*`.
 pub(crate) fn any_arguments(function: &Function) -> Option<&[FunctionArg]> {
+    arguments_under(None, function)
+}
+
+/// The `x` of a call such as `count(DISTINCT x)`.
+pub(crate) fn distinct_argument(function: &Function) -> Option<&Expr> {
+    match arguments_under(Some(DuplicateTreatment::Distinct), function)? {
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(expr))] => Some(expr),
+        _ => None,
+    }
+}
+
+fn arguments_under(
+    word: Option<DuplicateTreatment>,
+    function: &Function,
+) -> Option<&[FunctionArg]> {
     let list = match &function.args {
         FunctionArguments::None => return Some(&[]),
         FunctionArguments::List(list) => list,
@@ -85,6 +101,6 @@ pub(crate) fn any_arguments(function: &Function) -> Option<&[FunctionArg]> {
     let plain = function.parameters == FunctionArguments::None
         && (function.filter.is_none() && function.over.is_none())
         && (function.null_treatment.is_none() && function.within_group.is_empty())
-        && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
+        && (list.duplicate_treatment == word && list.clauses.is_empty());
     plain.then_some(&list.args)
 }

@@ -86,7 +86,7 @@ pub struct SearchRequest {
     #[serde(default, deserialize_with = "fields::group_by", skip_serializing_if = "Vec::is_empty")]
     pub group_by: Vec<String>,
     /// What to work out for each group, by name: `count(*)`, `count`, `sum`, `avg`, `min` or `max` of a
-    /// filter column, or `sum` or `avg` of a condition.
+    /// filter column, `count(DISTINCT column)`, or `sum` or `avg` of a condition.
     #[serde(
         default,
         deserialize_with = "fields::aggregates",

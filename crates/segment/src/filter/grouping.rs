@@ -152,7 +152,7 @@ impl Measure {
     fn field(&self) -> Option<i32> {
         match self {
             Self::Count(_) => None,
-            Self::Numbers(_, of) | Self::Bytes { of, .. } => Some(of.field),
+            Self::Numbers(_, of) | Self::Bytes { of, .. } | Self::Distinct(of) => Some(of.field),
         }
     }
 
@@ -182,6 +182,12 @@ impl Measure {
             Self::Numbers(fold, of) => of_values(of, &|part| {
                 Ok(MeasureSource::Numbers(*fold, part.numbers_of(reads, object, of)?))
             }),
+            Self::Distinct(of) => {
+                let runs = part_of(of.field).map(|part| part.runs_of(reads, object, of));
+                let source =
+                    runs.transpose()?.map_or(MeasureSource::Nothing, MeasureSource::Distinct);
+                Ok(Gauge::new(None, source))
+            }
             &Self::Bytes { is_least, ref of } => of_values(of, &|part| {
                 Ok(MeasureSource::Bytes { is_least, runs: part.runs_of(reads, object, of)? })
             }),
@@ -326,10 +332,11 @@ impl<'a> Splitter<'a, '_> {
         let codes: u128 = runs.iter().map(|runs| runs.ranks() as u128).product();
         let dense_codes = codes.min(MOST_DENSE_CODES).min(rows.len().into()) as usize;
         let (in_pieces, by_code) = costs(rows, self.rows, runs.iter().map(|it| it.count()));
-        let has_bytes =
-            self.gauges.iter().any(|it| matches!(it.source, MeasureSource::Bytes { .. }));
+        let needs_pieces = self.gauges.iter().any(|it| {
+            matches!(it.source, MeasureSource::Bytes { .. } | MeasureSource::Distinct(_))
+        });
         let are_codes_few = codes <= MOST_DENSE_CODES.min(rows.len().into()) / CODE_ROWS;
-        if by_code < in_pieces && are_codes_few && !has_bytes {
+        if by_code < in_pieces && are_codes_few && !needs_pieces {
             return self.split_by_codes(rows, by_runs, codes as usize);
         }
         let mut groups = GroupOfCode { dense: vec![0; dense_codes], sparse: HashMap::default() };
@@ -415,7 +422,9 @@ impl<'a> Splitter<'a, '_> {
         // A group is in a list that grows, here or among the totals, and once more on its way there.
         let bytes_a_group = self.gauges.iter().map(Gauge::bytes_a_total).sum::<usize>()
             + 3 * Totals::bytes_of(self.key.len() + self.gauges.len()) / 2;
-        self.is_refused |= !(self.room.covers)(self.held_bytes + bytes_a_group * self.groups);
+        let distinct_bytes = self.gauges.iter().map(|it| it.distinct.bytes()).sum::<usize>();
+        self.is_refused |=
+            !(self.room.covers)(self.held_bytes + distinct_bytes + bytes_a_group * self.groups);
         !self.is_refused
     }
 

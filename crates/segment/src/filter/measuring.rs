@@ -5,6 +5,7 @@ use std::sync::Arc;
 use multiversion::multiversion;
 
 use super::by_row::{ValueRuns, bits_of};
+use super::distinct::DistinctRanks;
 use super::key::{Key, KeyRef};
 use super::numbers::Numbers;
 use super::totals::{Fold, Total};
@@ -30,6 +31,8 @@ pub(super) struct Gauge {
     pub source: MeasureSource,
     /// By group. A text stands here as its rank.
     pub totals: Vec<Total>,
+    /// In place of those, for distinct values.
+    pub distinct: DistinctRanks,
 }
 
 pub(super) enum MeasureSource {
@@ -39,17 +42,23 @@ pub(super) enum MeasureSource {
         is_least: bool,
         runs: Arc<ValueRuns>,
     },
+    Distinct(Arc<ValueRuns>),
     /// A column that the segment lacks.
     Nothing,
 }
 
 impl Gauge {
     pub fn new(among: Option<RowSet>, source: MeasureSource) -> Self {
-        Self { among, words: None, source, totals: Vec::new() }
+        Self { among, words: None, source, totals: Vec::new(), distinct: DistinctRanks::default() }
     }
 
     /// Adds `pieces` of a segment of so many `rows`.
     pub fn add(&mut self, pieces: &[GroupedRows], rows: u32) {
+        if let MeasureSource::Distinct(runs) = &self.source {
+            return pieces
+                .iter()
+                .for_each(|it| self.distinct.add(runs, it.group, (it.place, it.bits)));
+        }
         self.make_words(rows);
         add_pieces(&self.source, pieces, self.words.as_deref(), &mut self.totals);
     }
@@ -58,6 +67,7 @@ impl Gauge {
     pub fn bytes_a_total(&self) -> usize {
         match &self.source {
             MeasureSource::Numbers(Fold::SumOfFloats, numbers) => numbers.float_sum_bytes(),
+            MeasureSource::Distinct(_) => size_of::<super::distinct::Distinct>(),
             _ => 0,
         }
     }
@@ -69,6 +79,9 @@ impl Gauge {
     }
 
     pub fn into_totals(mut self) -> Vec<Total> {
+        if let MeasureSource::Distinct(runs) = &self.source {
+            self.distinct.fill(runs, &mut self.totals);
+        }
         if let MeasureSource::Bytes { is_least, runs } = &self.source {
             for total in &mut self.totals {
                 let text = text_of(total, runs).map(KeyRef::owned);
@@ -132,6 +145,6 @@ fn add_pieces(
                 };
             }
         }
-        MeasureSource::Nothing => {}
+        MeasureSource::Distinct(_) | MeasureSource::Nothing => {}
     }
 }

@@ -10,6 +10,7 @@ mod by_code;
 mod by_row;
 mod calendar;
 mod columns;
+mod distinct;
 mod elements;
 mod evaluate;
 mod expression;

@@ -7,6 +7,7 @@ use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::distinct::Distinct;
 use super::expression::Expression;
 use super::float_sum::FloatSum;
 use super::key::{Key, float_rank};
@@ -35,6 +36,8 @@ pub enum Measure {
         /// What has those values.
         of: Expression,
     },
+    /// The values that are not null, each once.
+    Distinct(Expression),
 }
 
 /// How the numbers of many rows become one.
@@ -61,6 +64,8 @@ pub enum Total {
     Least(Option<Key>),
     /// Likewise.
     Greatest(Option<Key>),
+    /// The values that are not null.
+    Distinct(Box<Distinct>),
 }
 
 /// Each group that has rows, with its total of each measure. Groups can far outnumber the values that
@@ -149,6 +154,7 @@ impl Measure {
                 Total::Least(None)
             }
             Self::Numbers(Fold::Greatest, _) | Self::Bytes { .. } => Total::Greatest(None),
+            Self::Distinct(_) => Total::Distinct(Box::default()),
         }
     }
 }
@@ -159,6 +165,7 @@ impl Total {
         match self {
             Self::Least(key) | Self::Greatest(key) => length(key),
             Self::SumOfFloats(sum) => sum.bytes(),
+            Self::Distinct(values) => values.bytes(),
             Self::Sum(_) => 0,
         }
     }
@@ -172,6 +179,7 @@ impl AddAssign for Total {
                 *sum = sum.zip(more).and_then(|(sum, more)| sum.checked_add(more));
             }
             (Self::SumOfFloats(sum), Self::SumOfFloats(more)) => sum.take_in(&more),
+            (Self::Distinct(values), Self::Distinct(more)) => values.take_in(*more),
             (Self::Least(least), Self::Least(more @ Some(_)))
                 if least.is_none() || more < *least =>
             {
@@ -217,7 +225,7 @@ impl Totals {
         let places = (0..self.totals.len() / self.count().max(1)).cycle();
         let of_totals = izip!(places, &self.totals).filter_map(|(place, total)| match total {
             Total::Least(key) | Total::Greatest(key) => Some((Some(place), key)),
-            Total::Sum(_) | Total::SumOfFloats(_) => None,
+            Total::Sum(_) | Total::SumOfFloats(_) | Total::Distinct(_) => None,
         });
         let of_keys = values_of(&self.values, self.keys.items()).map(|key| (None, key));
         of_keys.chain(of_totals).filter_map(|(place, key)| match key {
@@ -349,6 +357,7 @@ impl Aggregate {
                     .to_json(&PrimitiveType::Decimal { precision: 38, scale }.into())
             }
             (_, Total::Sum(sum)) => return sum.map(Figure::Whole),
+            (_, Total::Distinct(values)) => values.count().into(),
             (_, Total::SumOfFloats(sum)) => double(sum.rounded()),
             (
                 AggregateForm::Extreme(kind),
