@@ -56,6 +56,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [filter-semantics](filter-semantics.md) | Giving the same results as DuckDB | Current |
 | [one-handle](one-handle.md) | What a request holds of each snapshot that it reads | Current |
 | [since](since.md) | What is new since a snapshot, at the cost of what has changed | Current |
+| [joins](joins.md) | Columns of another table, and counts of distinct values | Current |
 | [subqueries](subqueries.md) | Labels in another table | Current |
 | [aggregates](aggregates.md) | Grouping, rates and means from the filter index | Current |
 | [nested-filters](nested-filters.md) | List lengths, null structs and lists of structs | Current |

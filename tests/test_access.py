@@ -410,6 +410,7 @@ def test_a_subquery_needs_the_right_to_both_tables_on_every_page(service, token)
         {"vector": {"like": f"frame_id = 1 AND (frame_id = 1 OR {sql})"}},
         {"aggregates": {"rate": f"avg({sql})"}},
         {"side_snapshots": answer["side_snapshots"]},
+        {"join": {"review": {"table": "people.reviews", "on": ["frame_id"]}}},
     ]:
         assert search(service, both, **request).ok != ("absent" in str(request))
         assert "does not let ada search people." in search(service, ada, **request).text, request

@@ -53,6 +53,7 @@ def fields_for(first, first_label):
         "text.mode": ("any", WORDS),
         "filter": ("id % 5 = 4", {}),
         "since": ({"snapshot": {"exact": first}, "key": ["id"]}, {}),
+        "join": ({"own": {"table": "robots.episodes", "on": ["episode"]}}, {}),
         "select": (["id"], {}),
         "limit": (300, {}),
         "distinct_by": ("model", {}),
@@ -152,6 +153,8 @@ def routes(lake):
         service.index(table, *flags)
         labels = lake.create_table("robots.labels", pa.table({"episode": range(1, 60, 2)}))
         service.index(labels, "--filter=episode")
+        episodes = lake.create_table("robots.episodes", pa.table({"episode": range(60)}))
+        service.index(episodes, "--filter=episode")
         firsts = [str(it.current_snapshot().snapshot_id) for it in (table, labels)]
         table.append(rows_of(range(ROWS - 100, ROWS)))
         labels.append(pa.table({"episode": range(0, 60, 2)}))

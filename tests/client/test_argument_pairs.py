@@ -70,6 +70,7 @@ def samples(lake, service):
         "filter": Sample("force < 9", "force < 9"),
         "since": Sample(earlier, f'"snapshot":{{"exact":"{earlier}"}}', ["since_key"]),
         "since_key": Sample(["frame_id"], '"key":["frame_id"]', ["since"]),
+        "join": Sample({"own": (TABLE, ["frame_id"])}, f'"join":{{"own":{{"table":"{TABLE}"'),
         "now": Sample("2031-01-01T00:00:00Z", '"now":"2031-'),
         "reading": Sample({"schema_id": 0}, '"reading":{"schema_id":0'),
         "select": Sample(["video_uri"], '"select":["video_uri"]', shown=hits),
@@ -172,6 +173,7 @@ def flags_of(samples, folder):
     values |= {"aggregates": "total=sum(force)", "window": "1s", "since_key": "frame_id"}
     values |= {"sample": "77", "per": "model=44"}
     values |= {"side_snapshots": f"{TABLE}={samples['snapshot'].value}"}
+    values |= {"join": f"own={TABLE}:frame_id"}
     renamed = {"aggregates": "aggregate", "side_snapshots": "side_snapshot"}
     flags = {
         renamed.get(name, name): Sample(values[name], it.sent, it.needs, it.shown)

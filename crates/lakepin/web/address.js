@@ -16,6 +16,10 @@ export const FIELDS = [
   "order",
   "text_weight",
   "snapshot",
+  "since",
+  "since_key",
+  "join",
+  "joined",
 ];
 /** Those that it has a checkbox for. */
 export const FLAGS = ["exact", "any_word"];

@@ -11,6 +11,7 @@ const PYTHON_NAMES = {
   text: { column: "text_column", columns: "text_columns", query: "text", mode: "text_mode" },
   weights: { text: "text_weight" },
   snapshot: { exact: "snapshot" },
+  since: { snapshot: "since", key: "since_key" },
 };
 
 /** Linux starts no program with an argument of 128 KiB. The shell's own `printf` takes any. */
@@ -26,11 +27,15 @@ export const tagsOn = ({ table, snapshot }) => tagsAt(table.name, snapshot).map(
 const unkeptSides = ({ table, sides }) =>
   sides.filter(([name, read]) => read && name !== table.name && tagsAt(name, read).length === 0);
 
+/** The same for the snapshot that its rows are new to. */
+const unkeptSince = ({ table, since }) => since && tagsAt(table.name, since).length === 0;
+
 /** One of those that is known to give the same result, if there is one. */
 export const tagOf = (result) => tagsOn(result).find((name) => result.holdsFor(name));
 
 /** Whether tags keep all that the result was made from. */
-export const isKept = (result) => Boolean(tagOf(result)) && unkeptSides(result).length === 0;
+export const isKept = (result) =>
+  Boolean(tagOf(result)) && unkeptSides(result).length === 0 && !unkeptSince(result);
 
 export function asLink(result) {
   const { vector, text } = result.table.index;
@@ -113,10 +118,11 @@ export function offerToKeep(result) {
     /\d{6}$/,
     "-$&",
   );
-  const command = ([name, { id }]) =>
-    `lakepin keep ${[name, tag.value.trim()].map(shellWord).join(" ")} --snapshot=${id}`;
+  const command = ([name, { id }, suffix = ""]) =>
+    `lakepin keep ${[name, tag.value.trim() + suffix].map(shellWord).join(" ")} --snapshot=${id}`;
   tag.oninput = () => {
-    output.value = [[table.name, snapshot], ...unkeptSides(result)].map(command).join(" && ");
+    const earlier = unkeptSince(result) ? [[table.name, result.since, "-since"]] : [];
+    output.value = [[table.name, snapshot], ...unkeptSides(result), ...earlier].map(command).join(" && ");
   };
   tag.oninput();
   form.onsubmit = ({ submitter }) => {

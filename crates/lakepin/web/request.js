@@ -47,11 +47,13 @@ export function toRequest(table, query) {
     [order === "fusion" ? "rank" : "order_by"]: order,
     weights: order === "fusion" && query.text_weight && { text: weight() },
     snapshot: snapshotChoice(table, query.snapshot),
+    since: query.since && sincePart(table, query),
+    join: query.join && joinPart(query.join),
     side_snapshots: fromLink(query.sides),
     reading: readingOf(query),
     now: query.now,
     exact: query.exact,
-    select: query.select.map((column) => identifier(table, column)),
+    select: [...query.select.map((column) => identifier(table, column)), ...listed(query.joined)],
     limit: PAGE_HITS,
   });
 }
@@ -88,6 +90,20 @@ function textPart(table, { text, text_column, any_word }) {
   if (text_column === ALL_TEXTS) return { columns: names, ...words };
   return { column: text_column ? identifier(table, text_column) : names[0], ...words };
 }
+
+function sincePart(table, { since, since_key }) {
+  if (!since_key) throw mistake("since.key: name the columns that tell which rows are the same");
+  return { snapshot: snapshotChoice(table, since), key: listed(since_key) };
+}
+
+/** It is written as for `--join`. */
+function joinPart(text) {
+  const [, alias, table, key] = text.match(/^(.+?)=(.+?):(.+)$/) ?? [];
+  if (!alias) throw mistake("join: write an alias, a table and its key, as in ep=robots.episodes:id");
+  return { [alias.trim()]: { table: table.trim(), on: listed(key) } };
+}
+
+const listed = (names) => (names ? names.split(",").map((name) => name.trim()) : []);
 
 /** What is no known tag and looks like a date or a time of day is left to the node to read as a time. */
 function snapshotChoice(table, text) {

@@ -54,6 +54,7 @@ export class Result {
     this.request = {
       ...request,
       ...(answer.now && { now: answer.now }),
+      ...(answer.since && { since: { ...request.since, snapshot: { exact: answer.since.id } } }),
       ...(this.sides.length > 0 && { side_snapshots: Object.fromEntries(this.sides.map(chosen)) }),
     };
     this.#first = sent;
@@ -115,15 +116,16 @@ export class Result {
     const [on, schema] = [this.snapshot?.id ?? "", String(this.snapshot?.schema_id ?? "")];
     const sides = JSON.stringify(this.request.side_snapshots) ?? "";
     const reading = JSON.stringify(this.reading) ?? "";
-    return { ...this.query, on, schema, now: this.now ?? "", sides, reading, ...parts };
+    const since = this.since?.id ?? "";
+    return { ...this.query, on, schema, since, now: this.now ?? "", sides, reading, ...parts };
   }
 
   /** The answer to another request on the same snapshot. It is asked for only once. */
   ask(request) {
     const key = JSON.stringify(request);
     if (!this.#answers.has(key)) {
-      const { snapshot, side_snapshots } = this.request;
-      const chosen = { ...request, snapshot, side_snapshots, reading: this.reading };
+      const { snapshot, join, side_snapshots } = this.request;
+      const chosen = { ...request, snapshot, join, side_snapshots, reading: this.reading };
       const asking = searchOn(this.snapshot?.id, this.table, chosen).then(([, answer]) => answer);
       this.#answers.set(key, asking);
       asking.catch(() => this.#answers.delete(key));
@@ -133,8 +135,8 @@ export class Result {
 
   /** The refusal that it now gets, if the lake has let go of one of its snapshots. */
   async whyGone() {
-    const { snapshot, side_snapshots } = this.request;
-    const trial = { snapshot, side_snapshots, select: [], limit: 0 };
+    const { snapshot, since, side_snapshots } = this.request;
+    const trial = { snapshot, since, filter: since && "false", side_snapshots, select: [], limit: 0 };
     const error = await searchOn(this.snapshot?.id, this.table, trial).catch((error) => error);
     if (["snapshot_expired", "not_found"].includes(error.code)) return error;
   }
@@ -177,8 +179,9 @@ async function blamed(error, table, query, signal) {
   const example = { "vector.like": examplesOf(query), "vector.unlike": query.unlike }[part]?.[at];
   if (example && example !== query.vector) return about(`example: ${example}: ${cause}`);
   if (part !== "filter" || query.where.length === 0) return error;
-  const { filter, snapshot, side_snapshots, reading } = toRequest(table, { ...query, where: [] });
-  const typed = { filter, snapshot, side_snapshots, reading, select: [], limit: 0 };
+  const own = toRequest(table, { ...query, where: [] });
+  const { filter, snapshot, join, side_snapshots, reading } = own;
+  const typed = { filter, snapshot, join, side_snapshots, reading, select: [], limit: 0 };
   await searchOn(query.on, table, typed, signal);
   return about(`where: ${cause}`);
 }

@@ -126,7 +126,7 @@ function showKeep() {
   find("#keep").hidden = !shown?.snapshot || isKept(shown);
 }
 
-function showSummary({ query, count, groups, snapshot, sides, hits, model, left_out }) {
+function showSummary({ query, count, groups, snapshot, since, sides, hits, model, left_out }) {
   const rows = counted(count, "matching row");
   const amount = query.distinct_by
     ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
@@ -140,6 +140,7 @@ function showSummary({ query, count, groups, snapshot, sides, hits, model, left_
   const encoded = model ? `. Encoded by ${model}` : "";
   const lacking = left_out ? [". ", element("b", {}, "Rows were left out"), `: ${left_out.reason}`] : [];
   const notes = [fused, encoded, ...lacking];
+  if (since) source.push(", new since snapshot ", element("code", {}, since.id));
   find("#summary").replaceChildren(...amount, ...source, ...sides.flatMap(side), ...notes);
   find("#download").hidden = hits.length === 0;
 }

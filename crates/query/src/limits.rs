@@ -44,6 +44,14 @@ pub const SUBQUERY_KEYS: usize = 10_000_000;
 pub const SUBQUERY_BYTES: usize = 384 << 20;
 /// Columns in the key of `since`.
 pub const KEY_COLUMNS: usize = 4;
+/// Tables in `join`.
+pub const JOINS: usize = 4;
+/// Columns in the key of one.
+pub const JOIN_COLUMNS: usize = 3;
+/// Conditions of one query that test joined columns alone. Each becomes a list of keys.
+pub const JOINED_TESTS: usize = 32;
+/// Groups that the rows of either table form by a join's key, when they are counted by a joined column.
+pub const JOINED_GROUPS: usize = 1_000_000;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;
 

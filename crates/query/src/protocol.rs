@@ -275,7 +275,7 @@ impl SegmentTask {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
             Self::Test { distinct_by } => distinct_by.is_none(),
-            Self::Tally(Counting { facets, distinct_by, grouping }) => {
+            Self::Tally(Counting { facets, distinct_by, grouping, .. }) => {
                 facets.is_empty() && distinct_by.is_none() && grouping.is_none()
             }
         }
@@ -441,7 +441,8 @@ pub struct Near {
 /// What a subquery has found in some segments.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SelectedKeys {
-    pub has_rows: bool,
+    /// How many rows passed its filter.
+    pub rows: u64,
     /// Whether one of those has null.
     pub has_null: bool,
     pub keys: KeyList,

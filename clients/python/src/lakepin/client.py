@@ -30,7 +30,7 @@ DEFAULT_URL = "http://127.0.0.1:7470"
 MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
 # Beside the snapshot, these decide the columns of a result.
-_COLUMN_ARGUMENTS = ["select", "reading", "max_staleness_ms"]
+_COLUMN_ARGUMENTS = ["select", "join", "reading", "max_staleness_ms"]
 # These say only how to give hits, and those ask for something else than hits.
 _OF_HITS = ["limit", "order_by", "sample", "select", "cursor"]
 _BESIDE_HITS = [*NO_COUNTS, "explain"]

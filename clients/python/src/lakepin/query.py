@@ -64,6 +64,8 @@ class Query(TypedDict, total=False):
     """Several text columns. A word may stand in any of them."""
     filter: str | None
     """A SQL `WHERE` expression."""
+    join: Mapping[str, tuple[str, str | Sequence[str]] | Mapping[str, Any]] | None
+    """Other tables by an alias, each with its key: `{"ep": ("robots.episodes", "episode_id")}`."""
     since: SnapshotLike | datetime | Mapping[str, Any] | None
     """Only rows whose key matched no row in this earlier snapshot. It may also be a time, or a
     choice such as `{"ref": "monday"}`."""
@@ -197,6 +199,8 @@ def all_fixed(queries: list[Query]) -> list[Query]:
     def read(name: str, value: Any) -> Any:
         if name == "side_snapshots" and value is not None:
             return {table: side_choice(it) for table, it in value.items()}
+        if name == "join" and value is not None:
+            return {alias: _joined_table(it) for alias, it in value.items()}
         if name == "since" and value is not None:
             return earlier_choice(value)
         if name not in ("like", "unlike") or not is_frame(value):
@@ -208,14 +212,20 @@ def all_fixed(queries: list[Query]) -> list[Query]:
     return [cast(Query, {name: read(name, value) for name, value in it.items()}) for it in queries]
 
 
+def _joined_table(joined: Any) -> Any:
+    is_pair = isinstance(joined, tuple | list) and len(joined) == 2
+    return dict(zip(["table", "on"], joined, strict=True)) if is_pair else joined
+
+
 def within(shared: Query, own: Query) -> Query:
     """A batch's query. Its `own` arguments go before the `shared` ones, table by table in
-    `side_snapshots`. Both filters hold, and a blank one is none."""
+    `side_snapshots` and `join`. Both filters hold, and a blank one is none."""
     query: Any = {**shared, **{name: value for name, value in own.items() if value is not None}}
     given = [it.get("filter") for it in (shared, own)]
     filters = [it for it in given if it is not None and str(it).strip()]
-    if shared.get("side_snapshots") and own.get("side_snapshots"):
-        query["side_snapshots"] = {**cast(Any, shared["side_snapshots"]), **query["side_snapshots"]}
+    for name in ("side_snapshots", "join"):
+        if shared.get(name) and own.get(name):
+            query[name] = {**cast(Any, shared.get(name)), **query[name]}
     if filters:
         query["filter"] = " AND ".join(map(_enclosed, filters)) if filters[1:] else filters[0]
     return cast(Query, query)

@@ -49,6 +49,7 @@ impl Lanes {
             || request.exact
             || request.facets.is_some()
             || request.since.is_some()
+            || !request.join.is_empty()
             || request.has_aggregates()
             || request.limit > Some(MOST_LIGHT_HITS)
             || request.vector.as_ref().is_some_and(is_many_searches)

@@ -18,7 +18,7 @@ pub struct AnswerBody {
     pub index: Option<usize>,
     /// The snapshot that everything in this answer reflects. Null for a table that has none.
     pub snapshot: Option<SnapshotName>,
-    /// The snapshot of each table that a subquery read. Send it back to read those snapshots again.
+    /// The snapshot of each table that a subquery or a join read. Send it back to read those snapshots again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, super::sides::SideAnswer>)]
     pub side_snapshots: SideNames,

@@ -87,9 +87,16 @@ pub(super) fn group_by<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String
 }
 
 pub(super) fn key<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
+    some_columns(field, KEY_COLUMNS)
+}
+
+/// One to `most` of them.
+pub(super) fn some_columns<'de, D: Deserializer<'de>>(
+    field: D,
+    most: usize,
+) -> Result<Vec<String>, D::Error> {
     let expecting = "a list of columns";
-    let list =
-        BoundedList { expecting, most: KEY_COLUMNS, items: "columns", of_text: Some(String::from) };
+    let list = BoundedList { expecting, most, items: "columns", of_text: Some(String::from) };
     let columns = field.deserialize_any(list)?.filter(|columns| !columns.is_empty());
     columns.ok_or_else(|| Error::custom("name at least one column"))
 }

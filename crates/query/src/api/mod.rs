@@ -36,7 +36,9 @@ pub use request::{
     ClipSearch, Combine, Priority, Rank, Sample, SearchRequest, SnapshotChoice, SnapshotId,
     TextMode, TextSearch, VectorSearch, Weights,
 };
-pub use sides::{SideNames, SideSnapshot, SideSnapshots, Since, sides_to_repeat};
+pub use sides::{
+    JoinedTable, Joins, SideNames, SideSnapshot, SideSnapshots, Since, sides_to_repeat,
+};
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,
 };

@@ -104,7 +104,10 @@ impl SearchRequest {
 
     /// Whether a subquery may read a head, or it goes on with an earlier request that has read one.
     fn may_keep_a_bound(&self) -> bool {
-        self.cursor.is_some() || self.reading.is_some() || self.conditions().any(may_read_a_table)
+        self.cursor.is_some()
+            || self.reading.is_some()
+            || !self.join.is_empty()
+            || self.conditions().any(may_read_a_table)
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
 use super::mine::{Around, text_or_number};
-use super::{Encoded, Reading, SideSnapshots, Since, fields, sides};
+use super::{Encoded, JoinedTable, Joins, Reading, SideSnapshots, Since, fields, sides};
 
 /// One query. Any of `vector`, `text` and `filter` may be absent.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +25,15 @@ pub struct SearchRequest {
     /// as in `episode_id IN (SELECT episode_id FROM robots.labels WHERE grasp = 'slip')`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
+    /// Other tables by an alias, such as `ep`. `ep.column` may then stand in `select`, and a filter column
+    /// also in `filter`, `facets`, `group_by` and `aggregates`.
+    #[serde(
+        default,
+        deserialize_with = "sides::joins",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    #[schema(value_type = BTreeMap<String, JoinedTable>)]
+    pub join: Joins,
     /// Only rows that are new since an earlier snapshot match.
     #[serde(default, deserialize_with = "fields::since", skip_serializing_if = "Option::is_none")]
     pub since: Option<Since>,
@@ -50,7 +59,7 @@ pub struct SearchRequest {
         skip_serializing_if = "Option::is_none"
     )]
     pub snapshot: Option<SnapshotChoice>,
-    /// For the tables that subqueries read, an earlier answer's `side_snapshots`, or for each table an
+    /// For the tables that subqueries and joins read, an earlier answer's `side_snapshots`, or for each table an
     /// id or what `snapshot` takes. Default: the newest indexed snapshot, or that of `as_of`.
     #[serde(
         default,

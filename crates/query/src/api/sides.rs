@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::fields::{self, Scalar};
 use super::{SnapshotChoice, SnapshotId, SnapshotName};
-use crate::limits::SIDE_TABLES;
+use crate::limits::{JOIN_COLUMNS, JOINS, SIDE_TABLES};
 
 /// By table. Null stands for a table that had no snapshot yet.
 pub type SideSnapshots = BTreeMap<String, Option<SideSnapshot>>;
@@ -107,6 +107,39 @@ impl<'de> Deserialize<'de> for SideSnapshot {
 
 pub(super) fn snapshots<'de, D: Deserializer<'de>>(field: D) -> Result<SideSnapshots, D::Error> {
     fields::named(field, "an answer's `side_snapshots`", SIDE_TABLES)
+}
+
+/// By the alias under which each table's columns are named.
+pub type Joins = BTreeMap<String, JoinedTable>;
+
+/// A left join with another indexed table, which has each key once at most.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JoinedTable {
+    /// `namespace.table`.
+    pub table: String,
+    /// One to three filter columns that both tables have. A row with a null in one has no partner.
+    #[serde(deserialize_with = "columns")]
+    pub on: Vec<String>,
+}
+
+fn columns<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
+    fields::some_columns(field, JOIN_COLUMNS)
+}
+
+pub(super) fn joins<'de, D: Deserializer<'de>>(field: D) -> Result<Joins, D::Error> {
+    let shape = r#"aliases with their tables, such as {"ep": {"table": "robots.episodes", "on": ["episode_id"]}}"#;
+    let joins: Joins = fields::named(field, shape, JOINS)?;
+    let is_word = |alias: &&String| {
+        alias.starts_with(|first: char| first.is_ascii_lowercase())
+            && alias.chars().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_')
+    };
+    match joins.keys().find(|alias| !is_word(alias)) {
+        Some(alias) => Err(Error::custom(format!(
+            "an alias is a word of small letters, digits and `_`, such as `ep`, not `{alias}`"
+        ))),
+        None => Ok(joins),
+    }
 }
 
 /// A row is new if it matches now, and no row with its key matched in an earlier snapshot.

@@ -500,12 +500,15 @@ fn rows_of((_, request): &Member) -> usize {
     if request.exact || counts_within || !is_short(request) {
         return GROUP_ROWS;
     }
-    let for_facets =
-        if request.facets.is_some() || request.since.is_some() || request.has_aggregates() {
-            GROUP_ROWS / 16
-        } else {
-            0
-        };
+    let for_facets = if request.facets.is_some()
+        || request.since.is_some()
+        || !request.join.is_empty()
+        || request.has_aggregates()
+    {
+        GROUP_ROWS / 16
+    } else {
+        0
+    };
     request.limit.map_or(DEFAULT_HITS, |limit| limits::HITS.min(limit as usize))
         + SPARE_ROWS
         + for_facets

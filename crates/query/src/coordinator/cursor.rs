@@ -153,6 +153,7 @@ fn ranking(table: &str, request: &SearchRequest) -> Vec<u8> {
     bytes.extend(request.since.iter().flat_map(to_bytes));
     bytes.extend(request.sample.iter().flat_map(|sample| to_bytes(&("sample", sample))));
     bytes.extend(request.clips.iter().flat_map(|clips| to_bytes(&("clips", clips))));
+    bytes.extend(request.join.iter().flat_map(|joined| to_bytes(&joined)));
     bytes
 }
 

@@ -287,8 +287,8 @@ impl<'a> Dispatch<'a> {
     }
 
     /// Counts the rounds of a subquery as its own.
-    pub fn absorb(&mut self, subquery: Trace) {
-        self.trace.get_mut().absorb(subquery);
+    pub fn absorb(&self, subquery: Trace) {
+        self.trace.lock().absorb(subquery);
     }
 
     /// Lets go of what it has noted of each call, and goes on with the `next` trace.

@@ -13,12 +13,10 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use super::cursor::PagingProgress;
-use super::query::Query;
+use super::aside::Aside;
 use super::source::Source;
 use super::trace::Trace;
 use crate::admission::Use;
-use crate::api::SearchRequest;
 use crate::failure::{Result, check_subquery_keys};
 use crate::key_lists::HeldList;
 use crate::node::Node;
@@ -39,7 +37,7 @@ pub struct KeyFinder<'a> {
 
 /// What was selected of some rows.
 pub struct FoundKeys {
-    pub has_rows: bool,
+    pub rows: usize,
     pub has_null: bool,
     pub list: NamedList,
 }
@@ -47,7 +45,7 @@ pub struct FoundKeys {
 /// The same as the cache keeps it.
 #[derive(Clone, Copy)]
 struct CachedKeys {
-    has_rows: bool,
+    rows: usize,
     has_null: bool,
     list: ListName,
 }
@@ -63,11 +61,11 @@ impl<'a> KeyFinder<'a> {
         matching: Matching,
         selecting: Selecting,
     ) -> Result<FoundKeys> {
-        let (CachedKeys { has_rows, has_null, list }, held) =
+        let (CachedKeys { rows, has_null, list }, held) =
             self.kept_or_new(source, matching, selecting).await?;
         let list = NamedList::new(list, held.keys.clone());
         self.lists.lock().push(held);
-        Ok(FoundKeys { has_rows, has_null, list })
+        Ok(FoundKeys { rows, has_null, list })
     }
 
     async fn kept_or_new(
@@ -98,7 +96,7 @@ impl<'a> KeyFinder<'a> {
         }
         let replies: Vec<SelectedKeys> =
             Box::pin(self.ask(source, matching, SegmentTask::Select(selecting))).await?;
-        let has_rows = replies.iter().any(|reply| reply.has_rows);
+        let rows = replies.iter().map(|reply| reply.rows as usize).sum();
         let has_null = replies.iter().any(|reply| reply.has_null);
         let bytes: usize = replies.iter().map(|reply| reply.keys.bytes()).sum();
         let publish = || {
@@ -108,7 +106,7 @@ impl<'a> KeyFinder<'a> {
             key_lists.publish(keys)
         };
         let (list, held) = self.node.compute(bytes <= BRIEF_BYTES, publish).await?;
-        let summary = CachedKeys { has_rows, has_null, list };
+        let summary = CachedKeys { rows, has_null, list };
         cache.keep_value(key, Arc::new(summary), size_of::<CachedKeys>());
         Ok((summary, held))
     }
@@ -123,11 +121,10 @@ impl<'a> KeyFinder<'a> {
         if source.is_empty {
             return Ok(Vec::new());
         }
-        let (request, progress) = (SearchRequest::default(), PagingProgress::default());
-        let query = Query::new(self.node, &source.view, &request, &progress, self.time.clone())?;
-        let segments = query.directory().segments_matching(&matching).await;
-        let replies = query.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
-        self.traces.lock().push(query.dispatch.finish().0);
+        let aside = Aside::new(self.node, &source.view, self.time.clone());
+        let segments = aside.directory().segments_matching(&matching).await;
+        let replies = aside.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
+        self.traces.lock().push(aside.dispatch.finish().0);
         Ok(replies.into_iter().map(|(_, reply)| reply).collect())
     }
 }

@@ -6,6 +6,7 @@
 mod aggregates;
 mod aim;
 mod any_example;
+mod aside;
 mod batch;
 mod cells;
 mod clips;
@@ -18,6 +19,7 @@ mod facets;
 mod fetched;
 mod fusion;
 mod held;
+mod join;
 mod keys;
 mod lateness;
 mod left_out;
@@ -51,6 +53,7 @@ mod subqueries;
 mod tallies;
 mod together;
 mod trace;
+mod wide_schema;
 mod within;
 mod words;
 

@@ -69,11 +69,12 @@ impl Named {
                 let read = || planned_by(prolonged(deadline), || tables_of_subqueries(sql));
                 self.read.insert(sql.to_owned(), block_in_place(read)?);
             }
-            for table in &self.read[sql] {
-                let is_new = !self.tables.contains(table) && self.tables.len() < 2 * SIDE_TABLES;
-                if is_new && !request.side_snapshots.contains_key(table) {
-                    self.tables.push(table.clone());
-                }
+        }
+        let of_subqueries = request.conditions().filter_map(|sql| self.read.get(sql)).flatten();
+        for table in request.join.values().map(|it| &it.table).chain(of_subqueries) {
+            let is_new = !self.tables.contains(table) && self.tables.len() < 2 * SIDE_TABLES;
+            if is_new && !request.side_snapshots.contains_key(table) {
+                self.tables.push(table.clone());
             }
         }
         Ok(())
@@ -105,7 +106,7 @@ fn prolonged(deadline: Instant) -> Instant {
 fn among(queries: &[Box<RawValue>]) -> impl Iterator<Item = SearchRequest> + Send {
     let may_name_one = |json: &&str| {
         may_read_a_table(json)
-            || ["side_snapshots", "since", "\\u"].iter().any(|it| json.contains(it))
+            || ["side_snapshots", "since", "join", "\\u"].iter().any(|it| json.contains(it))
     };
     let found =
         block_in_place(|| queries.iter().map(|it| it.get()).filter(may_name_one).collect_vec());

@@ -14,6 +14,7 @@ use lakepin_sql::Context;
 use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
+use super::wide_schema::{JoinedColumns, WideSchema};
 use crate::api::{
     ClipSearch, Combine, ErrorCode, QueryError, Sample, SearchRequest, TextMode, TextSearch,
     VectorSearch,
@@ -34,7 +35,10 @@ pub struct Plan {
     /// Whether vectors are searched exhaustively.
     exact: bool,
     pub limit: usize,
+    /// The fields that are fetched of each hit.
     pub select: Vec<i32>,
+    /// What becomes of those, if joined columns are selected.
+    pub joined: Option<JoinedColumns>,
     pub distinct_by: Option<i32>,
     /// What each facet counts by, and the type of its values.
     pub facets: Vec<(Expression, Type)>,
@@ -77,7 +81,17 @@ pub struct VectorPlan {
 impl Plan {
     /// The request's pairs of fields have been checked. It is refused while a subquery has no result in `context`.
     pub fn new(request: &SearchRequest, view: &View, context: &Context) -> Result<Self> {
-        let names = Names::new(view, context);
+        Self::with_joins(request, view, None, context)
+    }
+
+    /// The same for a request that has `joins`. Its tests of their columns are still to be answered.
+    pub fn with_joins(
+        request: &SearchRequest,
+        view: &View,
+        joins: Option<&WideSchema>,
+        context: &Context,
+    ) -> Result<Self> {
+        let names = Names { joins, ..Names::new(view, context) };
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
@@ -104,23 +118,27 @@ impl Plan {
             ));
         }
         let facets = request.facets.as_deref().unwrap_or_default();
+        let select = match &request.select {
+            Some(select) => names.select(select)?,
+            None => view.default_fields(),
+        };
+        let (joined, (schema, filters)) =
+            (joins.and_then(|it| it.columns(&select)), names.widest());
         Ok(Self {
             matching,
             ranking,
             max_distance,
             exact: request.exact,
             limit,
-            select: match &request.select {
-                Some(select) => names.select(select)?,
-                None => view.default_fields(),
-            },
+            select: joined.as_ref().map_or(select, |it| it.fetched.clone()),
+            joined,
             distinct_by: request
                 .distinct_by
                 .as_ref()
                 .map(|name| names.scalar("distinct_by", name))
                 .transpose()?,
             facets: facets.iter().map(|name| names.facet(name)).try_collect()?,
-            aggregates: Aggregates::new(request, names.schema, &names.columns.filters, context)?,
+            aggregates: Aggregates::new(request, schema, filters, context)?,
             clips: request.clips.as_ref().map(|clips| names.clips(clips)).transpose()?,
             now: context.now.used(),
         })
@@ -170,13 +188,19 @@ struct Names<'a> {
     /// The first of each kind serves a request that names none.
     defaults: &'a Columns,
     context: &'a Context,
+    joins: Option<&'a WideSchema>,
 }
 
 impl<'a> Names<'a> {
     fn new(view: &'a View, context: &'a Context) -> Self {
         let (declared, defaults) = (view.declared_columns(), view.default_columns());
         let (root, schema, columns) = (&view.root, view.schema(), view.columns());
-        Self { root, schema, columns, declared, defaults, context }
+        Self { root, schema, columns, declared, defaults, context, joins: None }
+    }
+
+    /// The schema that has the joined columns too, and its filter columns.
+    fn widest(&self) -> (&'a Schema, &'a [i32]) {
+        self.joins.map_or((self.schema, &self.columns.filters), |it| (&it.schema, &it.filters))
     }
 
     fn vector_column(&self, search: &VectorSearch) -> Result<VectorColumn> {
@@ -264,7 +288,8 @@ impl<'a> Names<'a> {
     }
 
     fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {
-        lakepin_sql::predicate_at(sql, self.schema, &self.columns.filters, self.context)
+        let (schema, filters) = self.widest();
+        lakepin_sql::predicate_at(sql, schema, filters, self.context)
             .map_err(|cause| bad(part, cause))
     }
 
@@ -315,6 +340,11 @@ impl<'a> Names<'a> {
         for name in names.iter().unique() {
             match name.trim() {
                 "*" => fields.extend(columns.iter().map(|column| column.id)),
+                _ if let Some(joins) = self.joins => {
+                    let name = name.trim().strip_suffix(".*").unwrap_or(name);
+                    let field = resolve_column(name, &joins.schema);
+                    fields.extend(joins.selected(field.map_err(|cause| bad("select", cause))?));
+                }
                 _ => fields.push(self.field("select", name)?),
             }
         }
@@ -323,13 +353,21 @@ impl<'a> Names<'a> {
 
     /// A filter column with one value a row.
     fn scalar(&self, part: &str, name: &str) -> Result<i32> {
+        if resolve_column(name, self.widest().0)
+            .is_ok_and(|field| WideSchema::table_of(field).is_some())
+        {
+            let cause = "a joined column may stand only in `select`, `filter`, `facets`, `group_by` \
+                         and `aggregates`";
+            return Err(bad(part, cause));
+        }
         resolve_indexed(name, self.schema, &self.columns.filters)
             .and_then(|field| check_single_valued(self.schema, field).map(|()| field))
             .map_err(|cause| bad(part, cause))
     }
 
     fn facet(&self, sql: &str) -> Result<(Expression, Type)> {
-        lakepin_sql::expression(sql, self.schema, &self.columns.filters, self.context)
+        let (schema, filters) = self.widest();
+        lakepin_sql::expression(sql, schema, filters, self.context)
             .map_err(|cause| bad("facets", cause))
     }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use arrow::array::RecordBatch;
 use itertools::Itertools;
 use lakepin_blocks::{Patience, Reads};
 use lakepin_segment::{Address, RowSet};
@@ -19,6 +20,7 @@ use super::dispatch::{Dispatch, DispatchRules};
 use super::examples::ExampleFinder;
 use super::facets::MatchCounter;
 use super::fusion::{FusedRanking, fusion_window};
+use super::join::Joins;
 use super::left_out::left_out;
 use super::nearest::NearestRanking;
 use super::ordered::ExactRanking;
@@ -31,7 +33,7 @@ use super::sides::{Side, names_of};
 use super::source::{Origin, kept_names};
 use super::tallies::TallyCollector;
 use super::within::{WithinDistance, needs_all_within};
-use crate::admission::Use;
+use crate::admission::{Reservation, Use};
 use crate::answer::Answer;
 use crate::api::{AnswerBody, ErrorCode, LeftOut, Note, QueryError, Reading, SearchRequest};
 use crate::failure::Result;
@@ -65,6 +67,7 @@ pub struct Subqueried {
     pub since: Option<Side>,
     /// Those that a request has chosen, or an earlier page has read. A later page may read them.
     pub held: Vec<Side>,
+    pub joins: Option<Joins>,
     /// Peers fetch them from here while the query runs.
     pub lists: Vec<Arc<HeldList>>,
 }
@@ -106,19 +109,21 @@ impl<'a> Query<'a> {
         time: Range<Instant>,
     ) -> std::result::Result<Self, QueryError> {
         let context = context_of(request, progress.now);
-        Self::within(&context, node, view, request, progress, time)
+        Self::within((&context, None), node, view, request, progress, time)
     }
 
-    /// The same with the results of subqueries that a `context` has.
+    /// The same with the results of subqueries that a `context` has, and the tables that it `joins`.
     pub fn within(
-        context: &Context,
+        (context, joins): (&Context, Option<&Joins>),
         node: &'a Node,
         view: &'a View,
         request: &'a SearchRequest,
         progress: &'a PagingProgress,
         time: Range<Instant>,
     ) -> std::result::Result<Self, QueryError> {
-        let plan = planned_by(time.end, || Plan::new(request, view, context))??;
+        let plan = planned_by(time.end, || {
+            Plan::with_joins(request, view, joins.map(|it| &it.wide), context)
+        })??;
         let reading = reading_of(&plan, request, view)?;
         let rules = DispatchRules {
             is_short: is_short(request),
@@ -168,6 +173,7 @@ impl<'a> Query<'a> {
         };
         let ((HitPage { hits, rows, mut memory, rest }, counted), left_out) =
             tokio::try_join!(found, self.left_out())?;
+        let rows = self.with_joined_columns(rows, &mut memory).await?;
         memory.extend(counted.memory);
         let about = self.about();
         let Self { dispatch: Dispatch { node, version, view, .. }, request, .. } = self;
@@ -203,6 +209,20 @@ impl<'a> Query<'a> {
             ..about
         };
         Ok(Answer { body, rows, clips, memory, for_json: node.admission.allowance(Use::Json) })
+    }
+
+    /// The selected columns of some `rows` that were fetched. It adds what those take to `memory`.
+    pub async fn with_joined_columns(
+        &self,
+        rows: RecordBatch,
+        memory: &mut Vec<Reservation>,
+    ) -> Result<RecordBatch> {
+        match self.subqueried.joins.as_ref().zip(self.plan.joined.as_ref()) {
+            Some((joins, columns)) => {
+                Box::pin(joins.complete(&self.dispatch, columns, rows, memory)).await
+            }
+            None => Ok(rows),
+        }
     }
 
     /// The parts of an answer that tell how the query was read, and on which snapshot.
@@ -334,7 +354,13 @@ impl Query<'_> {
     fn counter(&self) -> MatchCounter<'_> {
         let Self { dispatch, request, plan, .. } = self;
         let tallies = TallyCollector { dispatch, directory: self.directory() };
-        MatchCounter { tallies, admission: &dispatch.node.admission, request, plan }
+        MatchCounter {
+            tallies,
+            admission: &dispatch.node.admission,
+            request,
+            plan,
+            joins: self.subqueried.joins.as_ref(),
+        }
     }
 
     pub fn within_distance(&self) -> WithinDistance<'_> {

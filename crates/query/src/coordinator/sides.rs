@@ -1,4 +1,4 @@
-//! The other tables that subqueries read. Each is pinned to one version for all of a query's pages, or
+//! The other tables that subqueries and joins read. Each is pinned to one version for all of a query's pages, or
 //! for all of a batch, as the searched table is. So is the earlier snapshot that `since` names.
 
 use std::sync::Arc;
@@ -145,10 +145,9 @@ impl Sides {
         deadline: Instant,
     ) -> SideOutcome<Side> {
         let table = self.table.clone();
-        self.pin(node, &table, WantedSide::Since(since), deadline).await.map_err(|error| {
-            let cause = error.message.strip_prefix(&start_of_refusal(&table));
-            of_since(error.code.because(cause.unwrap_or(&error.message)))
-        })
+        self.pin(node, &table, WantedSide::Since(since), deadline)
+            .await
+            .map_err(|error| of_since(error.code.because(without_side(&table, &error.message))))
     }
 
     /// Pins what queries of a batch chose for themselves in its `earlier` requests. A failure is only theirs.
@@ -261,7 +260,9 @@ impl Sides {
             return side.clone();
         }
         if self.room == 0 {
-            let cause = format!("subqueries may read at most {SIDE_TABLES} tables or snapshots");
+            let cause = format!(
+                "subqueries, joins and `since` may read at most {SIDE_TABLES} tables or snapshots"
+            );
             return Err(bad("filter", cause));
         }
         let side = match self.table(node, name, deadline).await {
@@ -456,6 +457,11 @@ pub fn of_side(table: &str, QueryError { code, message }: QueryError) -> QueryEr
 
 pub fn of_since(QueryError { code, message }: QueryError) -> QueryError {
     code.because(format!("since.snapshot: {message}"))
+}
+
+/// `message` without what [`of_side`] has put before it.
+pub fn without_side<'a>(table: &str, message: &'a str) -> &'a str {
+    message.strip_prefix(&start_of_refusal(table)).unwrap_or(message)
 }
 
 fn start_of_refusal(table: &str) -> String {

@@ -32,7 +32,7 @@ use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
 use crate::mount::View;
 use crate::protocol::{Matching, RowId, SegmentTask, Selecting};
 
-const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
+pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
                               that table what is new, and filter by the keys that it gives";
 
 /// A failure, by the snapshot whose version has caused it.
@@ -198,7 +198,7 @@ impl Comparison<'_> {
             if let [field] = key { values_of(*field) } else { Selecting::Tuples(key.into()) };
         let matched = match (key, finder.keys(then, alike, selecting).await.map_err(Failed::Then)?)
         {
-            (_, FoundKeys { has_rows: false, .. }) => return Ok(is_changed),
+            (_, FoundKeys { rows: 0, .. }) => return Ok(is_changed),
             ([field], found) => among(*field, found),
             (_, found) => Condition::Tuples(key.into(), found.list),
         };

@@ -9,19 +9,20 @@ use lakepin_sql::{Context, Subquery, SubqueryResult};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::PagingProgress;
+use super::join::{Joins, of_join};
 use super::keys::{FoundKeys, KeyFinder};
 use super::pin::late;
-use super::plan::{bad, context_of, is_short};
+use super::plan::{Plan, bad, context_of, is_short};
 use super::query::{Query, Subqueried, planned_by};
-use super::sides::{Sides, of_side};
+use super::sides::{Side, Sides, of_side};
 use super::since;
 use super::source::Source;
-use crate::api::{QueryError, SearchRequest};
+use crate::api::{JoinedTable, QueryError, SearchRequest};
 use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::{Matching, Selecting};
 
-/// The same as [`Query::new`], with its subqueries and its `since` answered by `sides`.
+/// The same as [`Query::new`], with its joins, its subqueries and its `since` answered by `sides`.
 pub async fn planned<'a>(
     node: &'a Node,
     searched: &'a Source,
@@ -42,8 +43,18 @@ pub async fn planned<'a>(
         side.check(choice)?;
         runner.found.held.push(side);
     }
+    let joins = if request.join.is_empty() { None } else { Some(Box::pin(runner.join()).await?) };
     let mut query = loop {
-        let plan = || Query::within(context, node, &searched.view, request, progress, time.clone());
+        let plan = || {
+            Query::within(
+                (context, joins.as_ref()),
+                node,
+                &searched.view,
+                request,
+                progress,
+                time.clone(),
+            )
+        };
         let open = match (node.compute(is_short(request), plan).await, context.take_open()) {
             (Ok(query), _) => break query,
             (Err(error), open) if open.is_empty() => return Err(error.into()),
@@ -52,6 +63,21 @@ pub async fn planned<'a>(
         timeout_at(time.end, runner.answer_all(open)).await.map_err(late)??;
     };
     let Runner { sides, finder, mut found, .. } = runner;
+    if let Some(joins) = &joins {
+        let Plan { matching: Matching { filter, .. }, aggregates, .. } = &mut query.plan;
+        if request.since.is_some() && filter.as_mut().is_some_and(Joins::is_tested_by) {
+            return Err(bad("since", since::NO_OTHER_TABLE).into());
+        }
+        let counted = aggregates.iter_mut().flat_map(|it| it.grouping.predicates_mut());
+        let predicates = filter.iter_mut().chain(counted).collect();
+        let answered = async {
+            joins.check_keys(&finder).await?;
+            joins.answer_tests(predicates, &finder).await
+        };
+        timeout_at(time.end, Box::pin(answered)).await.map_err(late)??;
+        // Their files may have been judged by a later policy than the one that let them be pinned.
+        request.join.values().try_for_each(|joined| sides.check_right(&joined.table))?;
+    }
     if let Some(since) = &request.since {
         let then = found.since.insert(Box::pin(sides.since(node, since, time.end)).await?);
         let narrowed = since::narrow(&mut query, (since, context), (searched, then), &finder);
@@ -59,7 +85,7 @@ pub async fn planned<'a>(
         sides.replace(then);
     }
     finder.traces.into_inner().into_iter().for_each(|it| query.dispatch.absorb(it));
-    query.subqueried = Subqueried { lists: finder.lists.into_inner(), ..found };
+    query.subqueried = Subqueried { lists: finder.lists.into_inner(), joins, ..found };
     query.tag = searched.tag.clone();
     Ok(query)
 }
@@ -74,6 +100,31 @@ struct Runner<'a> {
 }
 
 impl Runner<'_> {
+    async fn join(&mut self) -> std::result::Result<Joins, QueryError> {
+        let (request, mut sides) = (self.request, Vec::new());
+        for (alias, JoinedTable { table, .. }) in &request.join {
+            let side = self.side(table).await.map_err(|error| of_join(alias, table, error))?;
+            self.note(side.clone());
+            sides.push(side);
+        }
+        let tables =
+            request.join.iter().zip(&sides).map(|((alias, asked), side)| (alias, asked, side));
+        Joins::new(&self.searched.view, tables.collect())
+    }
+
+    async fn side(&mut self, table: &str) -> std::result::Result<Side, QueryError> {
+        let side =
+            self.sides.of(self.finder.node, table, self.searched, self.finder.time.end).await?;
+        self.request.reading.as_ref().map_or(Ok(()), |earlier| side.check_reading(earlier))?;
+        Ok(side)
+    }
+
+    /// Has the answer name `side`.
+    fn note(&mut self, side: Side) {
+        self.found.sides.retain(|known| known.table() != side.table());
+        self.found.sides.push(side);
+    }
+
     fn answer_all(
         &mut self,
         open: Vec<Subquery>,
@@ -91,8 +142,7 @@ impl Runner<'_> {
         let is_brief = is_short(self.request);
         let table = node.compute(is_brief, || subquery.table()).await;
         let table = table.map_err(|cause| bad("filter", cause))?;
-        let mut side = self.sides.of(node, &table, self.searched, deadline).await?;
-        self.request.reading.as_ref().map_or(Ok(()), |earlier| side.check_reading(earlier))?;
+        let mut side = self.side(&table).await?;
         let bound = loop {
             let (schema, indexed) =
                 (side.source.view.schema(), &side.source.view.columns().filters);
@@ -107,7 +157,7 @@ impl Runner<'_> {
                 (Err(_), open) => self.answer_all(open).await?,
             }
         };
-        let FoundKeys { has_rows, has_null, list } = loop {
+        let FoundKeys { rows, has_null, list } = loop {
             let matching = Matching { filter: bound.filter.clone(), ..Matching::default() };
             let selecting = Selecting::Values(bound.selected.clone());
             let failure = match self.finder.keys(&side.source, matching, selecting).await {
@@ -120,9 +170,8 @@ impl Runner<'_> {
         };
         // Its files may have been judged by a later policy than the one that let it be pinned.
         self.sides.check_right(&table)?;
-        context.answer(bound, SubqueryResult { has_rows, has_null, list });
-        self.found.sides.retain(|known| known.table() != side.table());
-        self.found.sides.push(side);
+        context.answer(bound, SubqueryResult { has_rows: rows > 0, has_null, list });
+        self.note(side);
         Ok(())
     }
 }

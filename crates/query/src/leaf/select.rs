@@ -60,8 +60,8 @@ fn select(
             }
         }
     }))?;
-    let (has_rows, has_null) = (!scopes.is_empty(), nulls.contains(&true));
-    Ok(SelectedKeys { has_rows, has_null, keys: keys.finish()? })
+    let rows = scopes.iter().map(|scope| u64::from(scope.rows.len())).sum();
+    Ok(SelectedKeys { rows, has_null: nulls.contains(&true), keys: keys.finish()? })
 }
 
 pub(super) fn extents(scopes: &[SegmentMatches], fields: &[i32]) -> Vec<Vec<Extent>> {

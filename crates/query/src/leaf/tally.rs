@@ -10,7 +10,7 @@ use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply_of_size;
 use crate::failure::Result;
-use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES};
+use crate::limits::FACET_VALUES;
 use crate::protocol::{Counting, Facet, Reply, Tally};
 
 impl Leaf<'_> {
@@ -66,13 +66,13 @@ fn tally(
                 Ok(counts)
             }));
             let grouping =
-                counting.grouping.as_ref().filter(|_| sum.totals.count() <= AGGREGATE_GROUPS);
+                counting.grouping.as_ref().filter(|_| sum.totals.count() <= counting.most_groups());
             let grouped = grouping.map_or(Ok(()), |grouping| {
                 let (segment, others) = (&mounted.segment, held_bytes - sum.totals.bytes());
                 let (part_of, object) = (&|field| segment.filter(field), segment.parts_id());
                 let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
                 let covers = &mut |bytes| memory.covers_growing(others + bytes);
-                let room = Room { most_groups: AGGREGATE_GROUPS, covers };
+                let room = Room { most_groups: counting.most_groups(), covers };
                 grouping.add_rows(columns, rows, &mut sum.totals, room)
             });
             groups.transpose()?;

@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 use lakepin_segment::filter::{Count, Expression, Grouping, Key, Totals};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
+use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS, JOINED_GROUPS};
 
 /// What a [`Tally`] takes in memory for each value of a facet, and for each group.
 const VALUE_BYTES: usize = 160;
@@ -18,6 +18,15 @@ pub struct Counting {
     pub facets: Vec<Expression>,
     pub grouping: Option<Grouping>,
     pub distinct_by: Option<i32>,
+    /// Whether it groups by the key of a join, so that the coordinator can merge the groups.
+    pub is_by_keys: bool,
+}
+
+impl Counting {
+    /// More groups of its `grouping` are refused.
+    pub fn most_groups(&self) -> usize {
+        if self.is_by_keys { JOINED_GROUPS } else { AGGREGATE_GROUPS }
+    }
 }
 
 /// How many rows match, in all and by each value of each facet.

@@ -298,6 +298,12 @@ fn sorted_values(codes: Vec<i64>, arrivals: Vec<u32>, numbering: &Numbering) -> 
     values
 }
 
+/// The key of each of some `values` of a `scalar` type, unless it is null.
+pub fn keys_of(values: &dyn Array, scalar: &Type) -> Result<Vec<Option<Key>>, ArrowError> {
+    let values = widened(values, scalar)?;
+    Ok((0..values.len()).map(|index| key_at(&*values, index, scalar).map(KeyRef::owned)).collect())
+}
+
 /// The same `values` in one of four types.
 fn widened(values: &dyn Array, scalar: &Type) -> Result<ArrayRef, ArrowError> {
     use PrimitiveType::{Binary, Decimal, Double, Fixed, Float, String, Uuid};

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use super::by_row::{ValueRuns, bits_of};
 use super::key::Key;
-use super::totals::Total;
 
 /// A set has room to grow, and is copied when it does.
 const BYTES_A_VALUE: usize = 3 * size_of::<Key>();
@@ -23,7 +22,7 @@ impl Distinct {
         self.values.len()
     }
 
-    /// The memory that it takes beside the size of a [`Total`].
+    /// The memory that it takes beside the size of a total.
     pub(super) fn bytes(&self) -> usize {
         size_of::<Self>() + self.values.len() * BYTES_A_VALUE + self.text_bytes
     }
@@ -68,14 +67,9 @@ impl DistinctRanks {
         self.found.len() * (BYTES_A_VALUE + 3 * size_of::<u64>()) + self.text_bytes
     }
 
-    /// Puts its values into the groups' `totals`.
-    pub fn fill(self, runs: &ValueRuns, totals: &mut [Total]) {
-        for (group, rank) in self.found {
-            if let (Total::Distinct(values), Some(value)) =
-                (&mut totals[group as usize], runs.value(rank))
-            {
-                values.add(value.owned());
-            }
-        }
+    /// Each group with each of its values.
+    pub fn into_values(self, runs: &ValueRuns) -> impl Iterator<Item = (usize, Key)> {
+        let with_value = |(group, rank)| Some((group as usize, runs.value(rank)?.owned()));
+        self.found.into_iter().filter_map(with_value)
     }
 }

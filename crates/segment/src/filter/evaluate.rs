@@ -75,6 +75,13 @@ impl Predicate {
     }
 }
 
+impl Condition {
+    /// Whether a row passes whose columns are all null.
+    pub fn holds_for_nulls(&self) -> bool {
+        matches!(Undecided::new(self, &|_| None), Undecided::Constant(true))
+    }
+}
+
 /// What is left of a condition once a segment's header has decided all that it can.
 enum Undecided<'c, 'p> {
     Constant(bool),

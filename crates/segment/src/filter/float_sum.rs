@@ -50,6 +50,14 @@ impl FloatSum {
         }
     }
 
+    /// Adds `value` so many `times`, of which there is at least one.
+    pub(super) fn add_times(&mut self, value: f64, times: i128) {
+        match term(value) {
+            Some((place, digits)) => *self.bin(place) += digits * times,
+            None => self.unbounded += value,
+        }
+    }
+
     pub(super) fn take_in(&mut self, more: &Self) {
         izip!(more.first.., &more.bins).for_each(|(place, digits)| *self.bin(place) += digits);
         self.unbounded += more.unbounded;

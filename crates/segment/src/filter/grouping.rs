@@ -71,8 +71,10 @@ impl Grouping {
         let FilterColumns { reads, object, rows, part_of } = columns;
         let parts = self.by.iter().enumerate();
         let parts = parts.filter_map(|(at, it)| Some((at, it, part_of(it.field)?))).collect_vec();
-        let values =
-            self.measures.iter().filter_map(|it| Some(it.bytes_for(part_of(it.field()?)?)));
+        let values = self
+            .measures
+            .iter()
+            .filter_map(|it| Some(it.bytes_for(part_of(it.expression()?.field)?)));
         let mut held_bytes = totals.bytes() + values.sum::<usize>();
         if !(room.covers)(held_bytes) {
             return Ok(());
@@ -134,7 +136,7 @@ fn are_few(sets: &[Arc<Option<Sets>>], among: &RowSet, rows: u32, measures: &[Me
     let groups = sets.iter().map(|it| it.values.len()).fold(1, usize::saturating_mul);
     let (in_pieces, by_code) = costs(among, rows, sets.iter().map(|it| it.runs));
     // To read its values, each group's set is cut into pieces too.
-    let reads_values = measures.iter().any(|measure| measure.field().is_some());
+    let reads_values = measures.iter().any(|measure| measure.expression().is_some());
     let cost_a_word = if reads_values { WORDS_A_PIECE } else { 1 + measures.len() };
     groups.saturating_mul(words.min(matching) * cost_a_word) <= in_pieces.min(by_code)
 }
@@ -148,11 +150,11 @@ fn costs(among: &RowSet, rows: u32, runs: impl Iterator<Item = usize>) -> (usize
 }
 
 impl Measure {
-    /// The column whose values it reads.
-    fn field(&self) -> Option<i32> {
+    /// The values that it reads.
+    pub(super) fn expression(&self) -> Option<&Expression> {
         match self {
             Self::Count(_) => None,
-            Self::Numbers(_, of) | Self::Bytes { of, .. } | Self::Distinct(of) => Some(of.field),
+            Self::Numbers(_, of) | Self::Bytes { of, .. } | Self::Distinct(of) => Some(of),
         }
     }
 

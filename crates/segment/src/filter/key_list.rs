@@ -181,6 +181,11 @@ impl NamedList {
         Self { name, keys: keys.into() }
     }
 
+    /// The number of its keys, once it has them.
+    pub fn count(&self) -> usize {
+        self.keys.get().map_or(0, |keys| keys.count())
+    }
+
     /// Gives it the keys that its name stands for.
     pub fn supply(&self, keys: Arc<KeyList>) {
         self.keys.get_or_init(|| keys);
@@ -258,6 +263,13 @@ impl KeyUnion {
             self.add(run)?;
         }
         Ok(())
+    }
+
+    /// The list of some `keys` that are bytes, in any order.
+    pub fn of_bytes(keys: impl Iterator<Item = Vec<u8>>) -> Result<KeyList> {
+        let mut union = Self::default();
+        keys.sorted_unstable().try_for_each(|key| union.push(Key::Bytes(&key)))?;
+        union.finish()
     }
 
     /// Adds all keys of `run`.

@@ -80,7 +80,11 @@ impl Gauge {
 
     pub fn into_totals(mut self) -> Vec<Total> {
         if let MeasureSource::Distinct(runs) = &self.source {
-            self.distinct.fill(runs, &mut self.totals);
+            for (group, value) in self.distinct.into_values(runs) {
+                if let Total::Distinct(values) = &mut self.totals[group] {
+                    values.add(value);
+                }
+            }
         }
         if let MeasureSource::Bytes { is_least, runs } = &self.source {
             for total in &mut self.totals {

@@ -30,6 +30,7 @@ mod nesting;
 mod number;
 mod numbered;
 mod numbers;
+mod other_tables;
 mod outline;
 mod part;
 mod pattern;
@@ -47,7 +48,7 @@ mod tuples;
 mod values;
 mod write;
 
-pub use build::FilterBuilder;
+pub use build::{FilterBuilder, keys_of};
 pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, resolve_indexed};
 pub use expression::Expression;
 pub use facets::Count;
@@ -60,6 +61,7 @@ pub use keyed::ValueReach;
 pub use nesting::{
     column_path, column_type, elements_of, is_elements, is_shape, shapes_of, type_name,
 };
+pub use other_tables::{JoinedGrouping, JoinedValues};
 pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
@@ -67,6 +69,7 @@ pub use predicate::Predicate;
 pub use refusal::FilterError;
 pub use selected::Selected;
 pub use totals::{Aggregate, Figure, Grouping, Total, Totals};
+pub use tuples::write_tuple;
 pub use values::KeyColumn;
 
 /// The parts of which the SQL binder makes predicates, expressions and groupings.

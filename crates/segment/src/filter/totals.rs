@@ -2,7 +2,9 @@
 
 use std::ops::{AddAssign, Range};
 
+use foldhash::fast::RandomState;
 use iceberg::spec::{PrimitiveType, Type};
+use indexmap::IndexSet;
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -161,7 +163,7 @@ impl Measure {
 
 impl Total {
     /// The memory that it takes beside its own size.
-    fn varying_bytes(&self) -> usize {
+    pub(super) fn varying_bytes(&self) -> usize {
         match self {
             Self::Least(key) | Self::Greatest(key) => length(key),
             Self::SumOfFloats(sum) => sum.bytes(),
@@ -202,6 +204,35 @@ impl Totals {
     ) -> Self {
         let varying_bytes = varying_bytes(&values, keys.items(), &totals);
         Self { values, keys, totals, varying_bytes }
+    }
+
+    /// Some `groups`, each with its key of so many `parts` and its totals.
+    pub(super) fn of_groups(
+        parts: usize,
+        groups: impl IntoIterator<Item = (Vec<Option<Key>>, Vec<Total>)>,
+    ) -> Self {
+        let mut values = vec![IndexSet::<_, RandomState>::default(); parts];
+        let (mut count, mut keys, mut totals) = (0, Vec::new(), Vec::new());
+        for (key, more) in groups {
+            keys.extend(izip!(&mut values, key).map(|(known, it)| known.insert_full(it).0 as u32));
+            totals.extend(more);
+            count += 1;
+        }
+        let numbered = |it: IndexSet<_, _>| Numbered::of_distinct(it.len(), Vec::from_iter(it));
+        Self::new(
+            values.into_iter().map(numbered).collect(),
+            Numbered::of_distinct(count, keys),
+            totals,
+        )
+    }
+
+    /// Each group's key and totals.
+    pub fn in_any_order(&self) -> impl Iterator<Item = (Vec<&Option<Key>>, &[Total])> {
+        let (keys, totals, count) = (self.keys.items(), &self.totals, self.count());
+        (0..count).map(move |group| {
+            let key = values_of(&self.values, &keys[cells(keys, count, group)]);
+            (key.collect(), &totals[cells(totals, count, group)])
+        })
     }
 
     /// The number of groups.

@@ -128,6 +128,12 @@ impl RowValues {
     }
 }
 
+/// Makes `tuple` that of a row which has these `values`.
+pub fn write_tuple<'a>(values: impl IntoIterator<Item = &'a Option<Key>>, tuple: &mut Vec<u8>) {
+    tuple.clear();
+    values.into_iter().for_each(|value| write_part(value.as_ref().map(Key::as_ref), tuple));
+}
+
 /// No part is the start of another, so tuples are equal only if all their parts are.
 fn write_part(value: Option<KeyRef<'_>>, tuple: &mut Vec<u8>) {
     const NULL: u8 = u8::MAX;

@@ -105,7 +105,11 @@ impl Kind {
             schema_id: query.reading.as_ref().map(|reading| reading.schema_id),
             vector: query.vector.as_ref().map(|it| it.column.clone()),
             text: query.text.as_ref().map(|it| (it.column.clone(), it.columns.clone())),
-            tables: query.conditions().flat_map(tables_of_subqueries).collect(),
+            tables: query
+                .conditions()
+                .flat_map(tables_of_subqueries)
+                .chain(query.join.values().map(|it| it.table.clone()))
+                .collect(),
         }
     }
 }

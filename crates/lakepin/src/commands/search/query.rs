@@ -9,8 +9,8 @@ use chrono::{DateTime, Utc};
 use itertools::Itertools;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    ClipSearch, Combine, Rank, Sample, SearchRequest, SideSnapshot, Since, SnapshotChoice,
-    SnapshotId, TextMode, parse_time,
+    ClipSearch, Combine, JoinedTable, Rank, Sample, SearchRequest, SideSnapshot, Since,
+    SnapshotChoice, SnapshotId, TextMode, parse_time,
 };
 use serde::de::DeserializeOwned;
 
@@ -57,6 +57,9 @@ pub struct QueryArgs {
     /// A SQL WHERE expression over filter columns
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     filter: Option<String>,
+    /// Join another table by these filter columns, so that ALIAS.COL can be selected, tested and counted. It may be repeated
+    #[arg(long, value_name = "ALIAS=TABLE:COL,…", value_parser = joined_table)]
+    join: Vec<(String, JoinedTable)>,
     /// Only rows whose key matched no row in this earlier snapshot: its id, an ISO 8601 time or a tag
     #[arg(long, value_name = "ID|TIME|TAG", allow_negative_numbers = true)]
     since: Option<String>,
@@ -84,7 +87,7 @@ pub struct QueryArgs {
     /// Answer from the snapshot that was the head at this ISO 8601 time, by default in UTC
     #[arg(long, value_name = "TIME", group = "when", value_parser = parse_time)]
     as_of: Option<chrono::DateTime<chrono::Utc>>,
-    /// Answer the subqueries of this table from the snapshot with this id, or of this tag. It may be repeated
+    /// Answer the subqueries and joins of this table from the snapshot with this id, or of this tag. It may be repeated
     #[arg(long, value_name = "TABLE=ID|TAG", value_parser = side_snapshot)]
     side_snapshot: Vec<(String, SideSnapshot)>,
     /// Accept a snapshot that was the head this long ago, as in an outage [default: 60,000]
@@ -176,6 +179,7 @@ impl QueryArgs {
         let max_staleness_ms = self.max_staleness_ms;
         SearchRequest {
             select,
+            join: self.join.iter().cloned().collect(),
             snapshot,
             max_staleness_ms,
             limit: Some(0),
@@ -271,6 +275,9 @@ impl QueryArgs {
             bail!(exit::usage(format!("--side-snapshot names {table} twice")));
         }
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
+        if let Some(alias) = self.join.iter().map(|it| &it.0).duplicates().next() {
+            bail!(exit::usage(format!("--join names {alias} twice")));
+        }
         let (earlier, key) = base.since.map(|it| (it.snapshot, it.key)).unzip();
         let earlier = self.since.as_deref().map(earlier_snapshot).or(earlier);
         let since = match (earlier, names(&self.since_key).or(key)) {
@@ -302,6 +309,7 @@ impl QueryArgs {
         Ok(SearchRequest {
             side_snapshots,
             since,
+            join: base.join.into_iter().chain(self.join).collect(),
             group_by: names(&self.group_by).unwrap_or(base.group_by),
             aggregates: aggregates.unwrap_or(base.aggregates),
             vector,
@@ -329,6 +337,15 @@ impl QueryArgs {
             priority: base.priority,
         })
     }
+}
+
+fn joined_table(flag: &str) -> Result<(String, JoinedTable), String> {
+    const FORM: &str =
+        "write an alias, =, a table, : and its key, as in ep=robots.episodes:episode_id";
+    let (alias, rest) = flag.split_once('=').ok_or(FORM)?;
+    let (table, key) = rest.split_once(':').ok_or(FORM)?;
+    let on = names(&Some(vec![key.into()])).unwrap_or_default();
+    Ok((alias.trim().to_owned(), JoinedTable { table: table.trim().to_owned(), on }))
 }
 
 fn earlier_snapshot(flag: &str) -> SnapshotChoice {

@@ -166,7 +166,8 @@ impl Harvest {
         let located = by_address.map(|row| (self.address(row), self.files[row.file as usize].1));
         let fetched = query.fetcher().fetch(located.collect(), query.plan.select.clone()).await?;
         let hits = rows.iter().map(|row| hit(self.address(row), self.score(row)));
-        let page = fetched.page(hits.collect(), &query.plan.select, Rest::None)?;
+        let mut page = fetched.page(hits.collect(), &query.plan.select, Rest::None)?;
+        page.rows = query.with_joined_columns(page.rows, &mut page.memory).await?;
         let batch =
             hits_as_arrow(AnswerBody { hits: page.hits, ..AnswerBody::default() }, page.rows)?;
         Ok(rows_piece(with_clips(batch, plan, rows)?, page.memory)?)
@@ -190,8 +191,8 @@ impl Harvest {
 }
 
 /// A batch with the stream's schema, whose metadata is that of a search's answer.
-pub fn no_rows(
-    query: &Query,
+pub async fn no_rows(
+    query: &Query<'_>,
     plan: &MinePlan,
     staleness: Staleness,
     left_out: Option<LeftOut>,
@@ -199,6 +200,7 @@ pub fn no_rows(
     let columns = query.dispatch.view.selection(query.plan.select.clone());
     let rows =
         RecordBatch::new_empty(query.dispatch.version.projection(&columns)?.schema().clone());
+    let rows = query.with_joined_columns(rows, &mut Vec::new()).await?;
     let about = query.about();
     let staleness_ms = about.staleness_ms.max(staleness.ms());
     let about = AnswerBody { staleness_ms, left_out, ..about };

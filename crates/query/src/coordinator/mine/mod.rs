@@ -217,7 +217,7 @@ impl MiningJob {
         let plan = MinePlan::new(&self.mining, &query)?;
         self.repeat.iter().try_for_each(|repeat| repeat.check_question(&query.about()))?;
         let left_out = timeout_at(deadline, query.left_out()).await.map_err(late)??;
-        self.outlet.describe(&harvest::no_rows(&query, &plan, source.staleness, left_out)?);
+        self.outlet.describe(&harvest::no_rows(&query, &plan, source.staleness, left_out).await?);
         // Only a query that holds no memory may wait for some.
         let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
         let memory = async {

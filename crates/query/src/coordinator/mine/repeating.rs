@@ -59,7 +59,8 @@ impl Repeat {
         let mut repeat = is_approximate.then(|| Self {
             fields: digest(&asked)
                 ^ search.since.as_ref().map_or(0, |it| digest(&it.key))
-                ^ mining.per.iter().next().map_or(0, |per| digest(&per)),
+                ^ mining.per.iter().next().map_or(0, |per| digest(&per))
+                ^ search.join.iter().fold(0, |all, joined| all ^ digest(&joined)),
             is_fused: rank.is_some(),
             earlier,
             among: None,

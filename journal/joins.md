@@ -1,0 +1,33 @@
+# Columns of another table
+
+## The problem
+
+LeRobot keeps a frame's task, site and video in a table of episodes. A model that tried release 0.5.0 as a robotics engineer could filter by that table with a subquery, but could neither show its columns nor group by them, and `count(DISTINCT …)` was refused.
+
+## The design
+
+A request is bound to a wider schema, in which each joined table is a struct with its own range of field ids. So the binder needed no change, and every function and test of a column works on a joined one, lists included.
+No segment of the searched table has those fields, so each use becomes one of the key:
+
+| Use | Becomes |
+|---|---|
+| A test | Each largest part of a condition that tests one joined table runs there, and gives a list of keys, as a subquery does. A row without a partner has nulls. If nulls pass, the keys that fail are listed instead |
+| A group, a facet, or a sum or extreme | The searched table is grouped by the key. The coordinator looks up each key's value, and merges the groups. A sum takes the value times the group's rows, exactly |
+| A selected column | The hits' keys are fetched with their rows, and looked up in the other table by one more query |
+
+The values by key are cached under the other table's live rows, and the groups by key as any tally is.
+
+**Keys that repeat** are found by counting the whole other table's rows and distinct keys, once for each state of it. To check only the keys that a query meets would be cheaper for a large table, but a test's list of keys cannot show a repeat, and the same join would work or fail by the hits.
+
+## What was considered
+
+| Option | Why not |
+|---|---|
+| To rewrite `ep.x = 1` as a subquery in the text | It needs a second parser of conditions, and is wrong for rows without a partner under `NOT` and `IS NULL` |
+| To send the map from keys to values to the segments, as one more function of an expression | The groups would be as few as the answer's, which is faster. But a function cannot yet give null or several values, nor read two columns, so every path of facets and groups would change. It is the next step if counts by a joined column prove too slow |
+| To copy the columns into the searched table's index | An answer would no longer match one snapshot of each table |
+
+## Distinct values
+
+`count(DISTINCT x)` keeps each group's values themselves. The `groups` of `distinct_by` are hashes of 64 bits, which would have been smaller, but not exact. Within a segment a value is its rank, and a run of equal rows costs one look-up.
+To group by `x` as well would have needed no new measure, but meets the limit of 100,000 groups.
