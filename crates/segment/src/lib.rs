@@ -8,6 +8,7 @@ mod dictionary;
 pub mod filter;
 mod inlined;
 mod join;
+mod joined_rows;
 mod mask;
 mod nested;
 mod packed;
@@ -22,7 +23,8 @@ pub mod vector;
 
 pub use columns::{Columns, VectorColumn};
 pub use dictionary::{Dictionary, DictionaryWriter};
-pub use join::{CellLot, Join, JoinedRest, JoinedRows};
+pub use join::{CellLot, Join, JoinedRest};
+pub use joined_rows::JoinedRows;
 pub use mask::Mask;
 pub use packed::Packed;
 pub use prefetch::{prefetch, prefetch_line};
