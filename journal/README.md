@@ -159,6 +159,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [reference-workload](reference-workload.md) | The generated table, and how answers are checked | Current |
 | [time-of-the-checks](time-of-the-checks.md) | Running all checks side by side | Current |
 | [cores-of-their-own](cores-of-their-own.md) | Judging lateness apart from load, and records with too few answers | Current |
+| [failures-by-chance](failures-by-chance.md) | Tests that failed now and then, and the length of a full run | Current |
 | [structure](structure.md) | Names, the stages of a query, and circles of imports | Current |
 | [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
 | [checking-0.5.0](checking-0.5.0.md) | The independent check of every promise, with Spark as the writer and the truth | Current |
