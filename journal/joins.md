@@ -19,12 +19,26 @@ The values by key are cached under the other table's live rows, and the groups b
 
 **Keys that repeat** are found by counting the whole other table's rows and distinct keys, once for each state of it. To check only the keys that a query meets would be cheaper for a large table, but a test's list of keys cannot show a repeat, and the same join would work or fail by the hits.
 
+## Figures
+
+One node's CPU time in ms, by `tests/time_joins.py`: the median of seven warm queries, with the slowest in brackets. It was the development build, on three cores that other work shared. The table has no vectors, and a further 1M rows were appended to it. An episode has 200 rows, and the same `site` is a column of both tables.
+
+| Query | 2M rows, own column | Joined | 11M rows, own column | Joined |
+|---|---|---|---|---|
+| A count with a test of `site` | 4.1 (4.6) | 3.8 (9.9) | 8.2 (16) | 6.5 (7.2) |
+| Ten hits by `order_by`, with one more column | 5.2 (10) | 7.4 (8.2) | 12 (12) | 14 (24) |
+| A facet of `site` | 4.3 (4.9) | 24 (26) | 9.8 (15) | 82 (93) |
+
+**Groups miss their target,** which was twice a facet's time. They take six to eight times that, or about 1.5 µs for each key that matches. The second option below would remove that cost.
+
+`count(DISTINCT episode)` by site took 18 and 54 ms, where `count(*)` took 4.9 and 14, and a facet with the hashed `groups` of `distinct_by` took 17 and 59.
+
 ## What was considered
 
 | Option | Why not |
 |---|---|
 | To rewrite `ep.x = 1` as a subquery in the text | It needs a second parser of conditions, and is wrong for rows without a partner under `NOT` and `IS NULL` |
-| To send the map from keys to values to the segments, as one more function of an expression | The groups would be as few as the answer's, which is faster. But a function cannot yet give null or several values, nor read two columns, so every path of facets and groups would change. It is the next step if counts by a joined column prove too slow |
+| To send the map from keys to values to the segments, as one more function of an expression | The groups would be as few as the answer's, which is faster. But a function cannot yet give null or several values, nor read two columns, so every path of facets and groups would change. It is the next step |
 | To copy the columns into the searched table's index | An answer would no longer match one snapshot of each table |
 
 ## Distinct values

@@ -30,8 +30,24 @@ Steps 3 and 4 are a subquery's, and are cached as its result is, so later pages 
 
 A mask usually only grows. But a version that was built from a later one masks the rows that came after it, so two different masks are compared.
 
+## Figures
+
+One node's CPU time in ms, by `tests/time_joins.py`: the median of seven warm queries, with the slowest in brackets. It was the development build, on three cores that other work shared. The table has no vectors, and a further 1M rows were appended to it. Each query counts the rows of a filter that about 40% pass.
+
+| Query | 1M rows before | 10M rows before |
+|---|---|---|
+| The new rows, picked by a range of ids | 5.6 (7.6) | 1.8 (3.2) |
+| `since`, by a rising id | 5.0 (6.4) | 4.1 (5.5) |
+| By episode and step, where the new rows begin an episode | 5.1 (8.1) | 4.1 (5.5) |
+| By a key of 1,000 values, which every segment has | 41 (51) | 143 (209) |
+| By id, since 100,000 rows came with known keys | 28 (33) | 35 (46) |
+| The same by episode and step | 98 (110) | 122 (1,522) |
+
+The target was 20 ms for a million new rows, whatever the table's size. Rising keys meet it, and keys that must be compared do not. The one query of 1.5 s was not traced, and an earlier run's slowest took 129 ms.
+
 ## What is left
 
 - A merge makes all rows of the merged segment candidates. That is right, but costs as much as they do, and is refused past 10M matching keys. `--follow` rarely sees one, since a merge also gives the last snapshot a new version.
 - Keys without order, such as UUIDs, lie within the bounds of every segment. Step 4 then looks them up in all of them.
-- A filter with a subquery is refused. To be right, the earlier test would need each other table's snapshot of that time, and no segment could be passed over once a label has changed.
+- The histories under faults ask no `since`.
+- A filter with a subquery or a joined column is refused. To be right, the earlier test would need each other table's snapshot of that time, and no segment could be passed over once a label has changed.

@@ -138,6 +138,18 @@ def test_selected_columns_equal_duckdb(service, database):
     assert found == database.sql("SELECT id, ep.id, cell.id FROM wide ORDER BY 1").fetchall()
 
 
+def test_clips_may_be_narrowed_and_shown_by_joined_columns(service, database):
+    clips = {"by": ["episode"], "order": "id", "steps": ["few = 1", "few = 2"], "within": 900}
+    request = {"clips": clips, "limit": 400}
+    listed = "episode IN (SELECT episode FROM joined.episodes WHERE flag)"
+    expected = service.search("joined.frames", filter=listed, select=["episode"], **request)["hits"]
+    joined = {"join": JOINS, "filter": "ep.flag", "select": ["ep.episode"]}
+    found = service.search("joined.frames", **joined, **request)["hits"]
+    assert found and found == [
+        it | {"row": {"ep.episode": it["row"]["episode"]}} for it in expected
+    ]
+
+
 def test_what_has_no_meaning_is_refused(service, database):
     def ep(**changed):
         return {"join": {"ep": JOINS["ep"] | changed}}
