@@ -195,16 +195,11 @@ class Deployment(ExitStack):
     def create_index(self, max_segment_rows: int | None = None) -> subprocess.Popen[bytes]:
         """Starts the command that declares the index, and ends once that is built."""
         columns = flags(vector=VECTOR, metric="cosine", text=self.text, filter=self.filters)
-        create = [
-            str(self.lakepin),
-            "index",
-            "create",
-            *self.table,
-            "--wait",
-            "--commits",
-            *columns,
-        ]
-        return self.start("create", create + flags(max_segment_rows=max_segment_rows), "operator")
+        create = [str(self.lakepin), "index", "create", *self.table]
+        # Releases before 0.6.0 commit to the table unasked, and would refuse the flag.
+        commits = b"--commits" in subprocess.check_output([*create, "--help"])
+        settings = flags(wait=True, commits=commits, max_segment_rows=max_segment_rows)
+        return self.start("create", create + columns + settings, "operator")
 
     def index(
         self, indexers: int, max_segment_rows: int | None, threads: int | None = None

@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
-"""Runs every event of `events.py`, and prints each figure beside its target. The load is half of
-the nodes' peak, and at least 130 queries a second. Each event gets its own copy of the index and
-ten cores, so that 32 cores run three side by side."""
+"""Runs the events of `events.py` side by side, and marks each figure that misses its target. Each
+event gets its own copy of the index and ten cores, so that 32 cores run three at once. The peak is
+measured three times at once too, and the median counts."""
 
 import argparse
 import json
 import os
 import shutil
+import statistics
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
@@ -17,117 +17,107 @@ from queue import SimpleQueue
 import events
 import runner
 from deployment import Deployment, Json, flags, say
-from peak import find_peak
+from events import RECOVERY_S, TARGET_MS
 
 NODE_CORES, LANE_CORES = 6, 10
-TRIAL_S = 4
-RECOVERY_S = 3
 COPIES_A_RESTART = 1.5
+COST_IN_AN_EVENT = 1.2
+IN_TIME_SHARE, REFUSALS_END_S = 0.9, 2
 ALL_CORES = sorted(os.sched_getaffinity(0))
-
-# The most that a phase's figures may be. No query may fail in any phase but that of the restart.
-TARGETS = {
-    "a zone is killed": {"last slow s": RECOVERY_S},
-    "a zone is paused": {"last slow s": RECOVERY_S},
-    "each node is replaced": {"slow seconds": 0},
-    "all are new": {"slow seconds": 0},
-    "the nodes are doubled": {"slow seconds": 0},
-    "they are halved": {"slow seconds": 0},
-}
+LANES = max(1, len(ALL_CORES) // LANE_CORES)
 
 
-def half_of_peak(cluster: Deployment) -> int:
-    def trial(rate: int, seconds: int) -> Json:
-        report = cluster.load(True, check=0, rate=rate, duration=f"{seconds}s")
-        return dict(report["all"] | report["per_query"])
-
-    cpu_ms = trial(events.RATE, 2 * TRIAL_S)["cpu_ms"]
-    peak = int(find_peak(trial, TRIAL_S, cluster.cores, cpu_ms)["rate"])
-    say(f"the peak is {peak} q/s")
-    return peak // 2
-
-
-def run_event(event: str, cores: list[int], built: Path, args: argparse.Namespace) -> Json:
-    work = built / "events" / event
+def run_alone(event: str | None, cores: list[int], built: Path, args: argparse.Namespace) -> Json:
+    """Without an event, it measures the peak."""
+    work = built / "events" / (event or f"peak-{cores[0]}")
     shutil.rmtree(work, ignore_errors=True)
     work.mkdir(parents=True)
     shutil.copy(built / "index.json", work)
-    passed_on = "rate ingest nodes cache_scale warm_up seconds check sandbox".split()
-    settings = {name: vars(args)[name] for name in passed_on}
-    settings |= {"event": event, "data": built, "work": work, "cores": cores[:NODE_CORES]}
+    passed_on = "peak load ingest nodes node_threads cache_scale warm_up seconds check sandbox"
+    settings = {name: vars(args)[name] for name in passed_on.split()}
+    settings |= {"data": built, "work": work, "cores": cores[:NODE_CORES]}
     command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, events.__file__]
     command += [str(args.lakepin[0]), *flags(out=work / "result.json", **settings)]
     try:
-        ran = subprocess.run(command, capture_output=True, text=True)
+        ran = subprocess.run([*command, "--event", *filter(None, [event])], capture_output=True)
         if ran.returncode != 0:
-            say(f"{event} broke off:\n{ran.stderr[-2000:]}")
+            say(f"{event or 'the peak'} broke off:\n{ran.stderr[-2000:].decode()}")
             return {"phases": {}}
-        return dict(json.loads((work / "result.json").read_text())[event])
+        return dict(json.loads((work / "result.json").read_text())[event or "peak"])
     finally:
         for folder in "store", "caches":
             shutil.rmtree(work / folder, ignore_errors=True)
 
 
-def judged(phase: str, figures: Json, one_copy_s: float) -> list[tuple[str, float, float]]:
-    """Each figure that has a target, with its value and the most that it may be."""
+def side_by_side(names: list[str | None], built: Path, args: argparse.Namespace) -> list[Json]:
+    lanes: SimpleQueue[list[int]] = SimpleQueue()
+    for lane in range(LANES):
+        lanes.put(ALL_CORES[lane * len(ALL_CORES) // LANES : (lane + 1) * len(ALL_CORES) // LANES])
+
+    def run(event: str | None) -> Json:
+        cores = lanes.get()
+        try:
+            return run_alone(event, cores, built, args)
+        finally:
+            lanes.put(cores)
+
+    with ThreadPoolExecutor(LANES) as pool:
+        return list(pool.map(run, names))
+
+
+def misses(phase: str, it: Json, before: Json, peak: int, one_copy_s: float) -> list[str]:
     if phase.startswith("all restart"):
-        return [("last failure s", figures["last failure s"], COPIES_A_RESTART * one_copy_s)]
-    bounds = TARGETS.get(phase, {})
-    failures = ("failures", sum(figures["failures"].values()), 0)
-    return [failures, *((name, figures[name], most) for name, most in bounds.items())]
+        met = {"failures": it["last failure s"] <= COPIES_A_RESTART * one_copy_s}
+    elif phase == "twice the peak":
+        met = {"in time": it["in time a second"] >= IN_TIME_SHARE * peak}
+    elif phase == "the overload is over":
+        met = {"failures": it["last failure s"] <= REFUSALS_END_S}
+    else:
+        met = {
+            "failures": not it["failures"],
+            "p99": it["p99 after 3 s"] < TARGET_MS,
+            "CPU": it["CPU ms"] <= COST_IN_AN_EVENT * before["CPU ms"],
+        }
+    return [name for name, is_met in met.items() if not is_met]
 
 
-def show(results: Json, one_copy_s: float) -> None:
-    say(f"{'':28}{'':16}measured  target          seconds  slow  worst p99 ms  store MB")
+def show(results: Json, peak: int, one_copy_s: float) -> None:
+    say(f"{'':26}queries failed  until s  p99 after {RECOVERY_S} s  in time/s  CPU ms  missed")
     for event, result in results.items():
-        if not result["phases"]:
-            say(f"{event:28}MISSED: no result")
-        for phase, it in result["phases"].items():
-            rest = (
-                f"{it['seconds']:9}{it['slow seconds']:6}"
-                f"{it['worst p99 ms']:14.0f}{it['store MB']:10.0f}  {it['failures'] or ''}"
+        phases = result["phases"]
+        if not phases:
+            say(f"{event:26}MISSED: no result")
+            continue
+        for phase, it in phases.items():
+            missed = misses(phase, it, phases[f"before {event}"], peak, one_copy_s)
+            say(
+                f"{phase:26}{it['queries']:7}{sum(it['failures'].values()):7}"
+                f"{it['last failure s']:9}{it['p99 after 3 s']:15.0f}"
+                f"{it['in time a second']:11.0f}{it['CPU ms']:8.1f}  {', '.join(missed)}"
             )
-            for name, value, most in judged(phase, it, one_copy_s):
-                verdict = "met" if value <= most else "MISSED"
-                say(f"{phase:28}{name:16}{value:8}{most:8.3g}  {verdict:6}{rest}")
-                phase = rest = ""
-        if result.get("is_cut_short"):
-            say(f"{'':28}MISSED: the event outlasted the load, so raise --seconds")
+        if result["is_cut_short"]:
+            say(f"{'':26}MISSED: the event outlasted the load, so raise --seconds")
+    checked = sum(it["load"]["all"]["checked"] for it in results.values() if it["phases"])
+    say(f"{checked} answers were checked. A wrong one leaves its event without a result")
 
 
 def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
-    began, busy_before = time.monotonic(), os.getloadavg()[0]
-    args.rate = args.rate or max(events.RATE, half_of_peak(cluster))
     one_copy_s = cluster.index_size()["index_bytes"] / (events.RESTART_MBPS * 1e6)
     cluster.stop_nodes()
     for indexer in cluster.servers.values():
         indexer.terminate()
         indexer.wait()
     (cluster.folder / "table.json").write_text(json.dumps(cluster.describe()))
-    lanes: SimpleQueue[list[int]] = SimpleQueue()
-    count = max(1, len(ALL_CORES) // LANE_CORES)
-    for lane in range(count):
-        lanes.put(ALL_CORES[lane * len(ALL_CORES) // count : (lane + 1) * len(ALL_CORES) // count])
-
-    def run(event: str) -> Json:
-        cores = lanes.get()
-        try:
-            return run_event(event, cores, cluster.folder, args)
-        finally:
-            lanes.put(cores)
-
+    args = argparse.Namespace(**vars(args) | {"lakepin": [cluster.lakepin]})
+    peaks = side_by_side([] if args.peak else [None] * LANES, cluster.folder, args)
+    args.peak = args.peak or statistics.median_low(peak["rate"] for peak in peaks)
+    say(f"the peak is {args.peak} q/s, and the load {int(args.load * args.peak)}")
     longest_first = sorted(args.event, key=lambda event: -events.EVENTS[event][1])
-    with ThreadPoolExecutor(count) as pool:
-        results = dict(zip(longest_first, pool.map(run, longest_first), strict=True))
-    say(
-        f"\n{args.rate} q/s, in {time.monotonic() - began:.0f} s. The machine's load was"
-        f" {busy_before:.0f} before and {os.getloadavg()[0]:.0f} after, on {len(ALL_CORES)} cores"
-    )
-    show({event: results[event] for event in args.event}, one_copy_s)
-    return {"rate": args.rate} | results
+    measured = side_by_side(longest_first, cluster.folder, args)
+    results = dict(zip(longest_first, measured, strict=True))
+    show({event: results[event] for event in args.event}, args.peak, one_copy_s)
+    return {"peak": args.peak, "peaks": peaks, "events": results}
 
 
 if __name__ == "__main__":
-    parser = events.parser(__doc__)
-    parser.set_defaults(rate=None, cores=set(ALL_CORES[:NODE_CORES]))
-    runner.main(parser, scenario)
+    runner.main(events.parser(__doc__), scenario)

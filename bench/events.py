@@ -1,18 +1,22 @@
 #!/usr/bin/env python3
 """The reference mix behind a load balancer, while rows are appended and a cloud's ordinary events
 befall the nodes. They lie in three zones with a third of the cores each, so a zone that is lost
-takes its cores along. Each event begins on new nodes, with the reference caches."""
+takes its cores along. Each event begins on new nodes, whose caches the manual's rule sizes."""
 
 import argparse
+import csv
 import itertools
 import json
 import math
+import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 import runner
@@ -24,6 +28,7 @@ from deployment import (
     Json,
     Node,
     call,
+    cpu_seconds,
     flags,
     free_address,
     is_ready,
@@ -36,8 +41,24 @@ TARGET_MS = 400
 # A readiness probe every 2 s is this late on average.
 PROBE_LAG_S = 1
 DRAIN_MS = 10_000
-RATE = 130
 RESTART_MBPS = 150
+RECOVERY_S = 3
+SHARE_OF_PEAK = 0.6
+LIGHT_RATE = 130
+# The steps to the peak, as shares of the rate that would fill the cores at a light load's cost.
+STEPS = [share / 100 for share in range(60, 150, 8)]
+STEP_S = 8
+# It takes two thirds of a core, in turns of 4 ms. Its priority needs root.
+NEIGHBOUR = """
+import os, time
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+while began := time.monotonic():
+    while time.monotonic() < began + 0.004: pass
+    time.sleep(0.002)
+"""
+
+# The second in which a query was due, its milliseconds, and its error, if any.
+Outcome = tuple[int, float, str]
 
 
 @dataclass
@@ -46,6 +67,7 @@ class Phase:
     began: float
     # What the nodes had read of the index in the store by then.
     index_bytes: int
+    cpu_seconds: float
 
 
 class Cluster(Deployment):
@@ -53,6 +75,8 @@ class Cluster(Deployment):
 
     # The load balancer also probes the addresses of so many nodes that may start later.
     further_nodes = 0
+    # Each node's bytes of memory and of disk, in place of a multiple of the reference caches.
+    caches: tuple[float, float] | None = None
 
     def environment(self, role: str) -> dict[str, str]:
         return super().environment(role) | (self.variables if role == "query" else {})
@@ -72,14 +96,30 @@ class Cluster(Deployment):
         return dict(json.loads(call(f"{node.url}/v1/tables/{self.name}")))
 
     def launch_nodes(self, count: int, cache_scale: float, threads: int | None = None) -> float:
-        self.share = self.indexed_bytes("parquet_bytes") * cache_scale / count
+        share = self.indexed_bytes("parquet_bytes") * cache_scale / count
+        self.memory, self.disk = self.caches or (share * MEMORY_SHARE, share * DISK_SHARE)
         self.port, self.threads = free_address().rpartition(":")[2], threads
         self.keys, self.count = {"LAKEPIN_CLUSTER_KEY": "first"}, count
         self.running: dict[int, Node] = {}
         self.phases: list[Phase] = []
+        self.spent: dict[int, float] = {}
         started = time.monotonic()
         self.add(*range(count))
         return started
+
+    def cores_of(self, number: int) -> list[int]:
+        """Its own core if there is one for each node, and else its zone's."""
+        cores = sorted(self.cores)
+        if len(cores) == self.count:
+            return [cores[number % self.count]]
+        return cores[number % ZONES :: ZONES] or cores
+
+    def cpu_seconds(self) -> float:
+        """Of all nodes so far. Those that have ended count as they were last seen."""
+        for pid in self.spent:
+            with suppress(OSError):
+                self.spent[pid] = cpu_seconds(pid)
+        return sum(self.spent.values())
 
     def add(self, *numbers: int, keep_disk: bool = False, drain_ms: int = DRAIN_MS) -> None:
         for number in numbers:
@@ -92,19 +132,21 @@ class Cluster(Deployment):
                 threads=self.threads,
                 drain_ms=drain_ms,
                 cache_dir=cache,
-                cache_memory=f"{int(self.share * MEMORY_SHARE) >> 10}KiB",
-                cache_disk=f"{int(self.share * DISK_SHARE) >> 10}KiB",
+                cache_memory=f"{int(self.memory) >> 10}KiB",
+                cache_disk=f"{int(self.disk) >> 10}KiB",
             )
             # A release without zones ignores the variable, but would refuse the flag.
             self.variables = self.keys | {"LAKEPIN_ZONE": str(number % ZONES)}
-            with pinned(sorted(self.cores)[number % ZONES :: ZONES] or self.cores):
+            with pinned(self.cores_of(number)):
                 command = [str(self.lakepin), "serve", self.table[1], *settings]
                 process = self.start(f"node-{number}", command, "query")
             self.running[number] = Node(self.url(number), process)
             self.servers[f"node-{number}"] = process
+            self.spent[process.pid] = 0
         self.nodes = list(self.running.values())
 
     def end(self, how: signal.Signals, *numbers: int, wait: bool = True) -> None:
+        self.cpu_seconds()
         ended = [self.servers.pop(f"node-{number}") for number in numbers]
         for number in numbers:
             self.running.pop(number).process.send_signal(how)
@@ -118,7 +160,7 @@ class Cluster(Deployment):
 
     def phase(self, name: str) -> None:
         read = json.loads(call(f"{self.store_url}/_stats?client=%5Equery$&key=_lakepin"))
-        self.phases.append(Phase(name, time.monotonic(), read["bytes_read"]))
+        self.phases.append(Phase(name, time.monotonic(), read["bytes_read"], self.cpu_seconds()))
 
     def last(self, seconds: float) -> None:
         """Waits until the present phase has lasted so long."""
@@ -140,6 +182,23 @@ def paused(cluster: Cluster, seconds: int) -> None:
         for node in cluster.nodes[::ZONES]:
             node.process.send_signal(how)
         cluster.last(seconds)
+
+
+def slowed(cluster: Cluster, seconds: int) -> None:
+    cluster.phase("a node is 3 times slower")
+    with pinned(cluster.cores_of(1)):
+        neighbour = cluster.start("neighbour", [sys.executable, "-c", NEIGHBOUR], "none")
+    cluster.last(seconds)
+    if neighbour.poll() is not None:
+        raise RuntimeError("only root can slow a node")
+    neighbour.kill()
+
+
+def overloaded(cluster: Cluster, seconds: int) -> None:
+    """The load changes its rate by itself."""
+    cluster.phase("twice the peak")
+    cluster.last(OVERLOAD_SPANS * seconds)
+    cluster.phase("the overload is over")
 
 
 def replaced(cluster: Cluster, _: int) -> None:
@@ -183,12 +242,15 @@ def throttled(cluster: Cluster, _: int) -> None:
     cluster.add(cluster.count)
 
 
+OVERLOAD_SPANS = 3
 # Each with how many times `--seconds` it lasts.
 EVENTS: dict[str, tuple[Callable[[Cluster, int], None], int]] = {
     event.__name__: (event, spans)
     for event, spans in {
         killed: 2,
         paused: 2,
+        slowed: 1,
+        overloaded: OVERLOAD_SPANS + 1,
         replaced: 4,
         doubled: 2,
         restarted: 1,
@@ -215,14 +277,94 @@ def figures(phase: Phase, following: Phase, seconds: list[Json]) -> Json:
     }
 
 
+def p99_ms(outcomes: list[Outcome]) -> float:
+    times = sorted(math.inf if error else ms for _, ms, error in outcomes)
+    return times[math.ceil(0.99 * len(times)) - 1] if times else 0
+
+
+def between(outcomes: list[Outcome], start: int, end: int) -> list[Outcome]:
+    return [outcome for outcome in outcomes if start <= outcome[0] < end]
+
+
+def latencies(outcomes: list[Outcome], start: int, end: int, cpu_s: float) -> Json:
+    own = between(outcomes, start, end)
+    answers = [ms for _, ms, error in own if not error]
+    return {
+        "p99 after 3 s": p99_ms(between(own, start + RECOVERY_S, end)),
+        "in time a second": sum(ms <= TARGET_MS for ms in answers) / max(end - start, 1),
+        "p99 of failures": p99_ms([(second, ms, "") for second, ms, error in own if error]),
+        "CPU ms": 1e3 * cpu_s / max(len(answers), 1),
+    }
+
+
+def has_its_copies(url: str) -> bool:
+    return "\nlakepin_missing_bytes 0\n" in call(f"{url}/metrics").decode()
+
+
+def renew_nodes(cluster: Cluster, args: argparse.Namespace, duration: int) -> None:
+    """The rule of docs/operations.md, for the table as it will be after a load of that duration."""
+    table, index_bytes = cluster.describe(), cluster.index_size()["index_bytes"]
+    rows = (table["rows"] + args.ingest * (args.warm_up + duration)) / args.nodes
+    memory, disk = rows * table["dimensions"] / 4 / 0.6, 3 * index_bytes * rows / table["rows"]
+    cluster.caches = memory * args.cache_scale, disk * args.cache_scale
+    cluster.stop_nodes()
+    cluster.start_nodes(args.nodes, args.cache_scale, args.node_threads)
+    if args.cache_scale >= 1:
+        cluster.wait_for(has_its_copies)
+
+
+def start_writer(cluster: Cluster, args: argparse.Namespace) -> subprocess.Popen[bytes]:
+    upkeep = {"relabel_every": "10s", "compact_every": "30s", "expire_every": "30s"}
+    write = cluster.sandbox_command(
+        "write", rate=args.ingest, file_rows=args.file_rows, retain="100s", **upkeep
+    )
+    return cluster.start("writer", write, "sandbox")
+
+
+def load_settings(cluster: Cluster, args: argparse.Namespace, duration: int) -> Json:
+    times = {"warm_up": f"{args.warm_up}s", "duration": f"{duration}s"}
+    return times | {"balance": True, "times": cluster.folder / "logs" / "times.csv"}
+
+
+def read_outcomes(settings: Json) -> list[Outcome]:
+    with settings["times"].open() as lines:
+        return [(int(second), float(ms), error) for second, ms, error in csv.reader(lines)]
+
+
+def find_peak(cluster: Cluster, args: argparse.Namespace) -> Json:
+    """The rate rises in steps while rows arrive. The peak is the highest step at which no query
+    fails and the p99 meets the target."""
+    duration = len(STEPS) * STEP_S
+    renew_nodes(cluster, args, duration)
+    light = cluster.load(True, rate=LIGHT_RATE, check=0, warm_up="5s", duration="5s")
+    full = 1e3 * len(cluster.cores) / light["per_query"]["cpu_ms"]
+    rates = {number * STEP_S: int(share * full) for number, share in enumerate(STEPS)}
+    writer, settings = start_writer(cluster, args), load_settings(cluster, args, duration)
+    changes = [f"{start}s={rate}" for start, rate in rates.items()]
+    cluster.load(True, rate=rates[0], change_rate=changes, check=0, **settings)
+    writer.kill()
+    outcomes = read_outcomes(settings)
+    steps = {rate: between(outcomes, start, start + STEP_S) for start, rate in rates.items()}
+    p99s = {
+        rate: math.inf if any(error for *_, error in step) else p99_ms(step)
+        for rate, step in steps.items()
+    }
+    peak = max((rate for rate, p99 in p99s.items() if p99 < TARGET_MS), default=0)
+    say(f"the peak is {peak} q/s: " + " ".join(f"{rate}:{p99:.0f}" for rate, p99 in p99s.items()))
+    return {"rate": peak, "p99_ms": p99s, "phases": {}}
+
+
 def measure(cluster: Cluster, args: argparse.Namespace, name: str) -> Json:
     event, spans = EVENTS[name]
     duration = BEFORE_S + spans * args.seconds
-    changes = {"commit_every": "2s", "relabel_every": "10s", "compact_every": "30s"}
-    write = cluster.sandbox_command("write", rate=args.ingest, file_rows=args.file_rows, **changes)
-    writer = cluster.start("writer", write, "sandbox")
-    times = {"warm_up": f"{args.warm_up}s", "duration": f"{duration}s"}
-    with cluster.loading(True, rate=args.rate, check=args.check, balance=True, **times) as report:
+    cluster.further_nodes = args.nodes if event in (replaced, doubled, throttled) else 0
+    renew_nodes(cluster, args, duration)
+    rate = int(args.load * args.peak)
+    writer, settings = start_writer(cluster, args), load_settings(cluster, args, duration)
+    if event is overloaded:
+        over_s = BEFORE_S + OVERLOAD_SPANS * args.seconds
+        settings["change_rate"] = [f"{BEFORE_S}s={2 * args.peak}", f"{over_s}s={rate}"]
+    with cluster.loading(True, rate=rate, check=args.check, **settings) as report:
         cluster.phase(f"before {name}")
         cluster.last(BEFORE_S)
         event(cluster, args.seconds)
@@ -238,24 +380,27 @@ def measure(cluster: Cluster, args: argparse.Namespace, name: str) -> Json:
     is_cut_short = second(cluster.phases[-2]) >= duration
     if is_cut_short:
         say(f"{name} outlasted the load: raise --seconds")
-    phases = {
-        phase.name: figures(phase, following, report["seconds"][second(phase) : second(following)])
-        for phase, following in itertools.pairwise(cluster.phases)
-    }
-    return {"phases": phases, "load": report, "is_cut_short": is_cut_short}
+    phases, outcomes = {}, read_outcomes(settings)
+    for phase, following in itertools.pairwise(cluster.phases):
+        start, end = second(phase), second(following)
+        phases[phase.name] = figures(phase, following, report["seconds"][start:end])
+        phases[phase.name] |= latencies(
+            outcomes, start, end, following.cpu_seconds - phase.cpu_seconds
+        )
+    caches = {"memory_bytes": cluster.memory, "disk_bytes": cluster.disk}
+    return {"phases": phases, "load": report, "caches": caches, "is_cut_short": is_cut_short}
 
 
 def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
     assert isinstance(cluster, Cluster)
     results: Json = {}
+    if not args.peak:
+        results["peak"] = find_peak(cluster, args)
+        args.peak = results["peak"]["rate"]
     for name in args.event:
-        cluster.further_nodes = 0 if name == "restarted" else args.nodes
-        if results:
-            cluster.stop_nodes()
-            cluster.start_nodes(args.nodes, args.cache_scale, args.node_threads)
         results[name] = measure(cluster, args, name)
     phases = [phase for result in results.values() for phase in result["phases"].items()]
-    *headings, _ = phases[0][1]
+    headings = [heading for _, phase in phases[:1] for heading in phase if heading != "failures"]
     say(" " * 28 + "  ".join(headings))
     for name, phase in phases:
         cells = "  ".join(f"{phase[heading]:{len(heading)}.0f}" for heading in headings)
@@ -264,13 +409,15 @@ def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
 
 
 def parser(description: str | None) -> argparse.ArgumentParser:
-    result = runner.parser(description)
-    result.add_argument("--rate", type=int, default=RATE, help="queries a second")
-    result.add_argument("--ingest", type=int, default=5000, help="new rows a second")
-    result.add_argument("--event", nargs="+", choices=EVENTS, default=list(EVENTS), help="in turn")
-    result.set_defaults(rows=4_000_000, file_rows=50_000, max_segment_rows=125_000, stores=1)
-    result.set_defaults(nodes=12, node_threads=1, warm_up=10, seconds=20, check=10)
-    result.set_defaults(deployment=Cluster)
+    result = runner.parser(description, cache_scale="times the caches of the manual's rule")
+    add = result.add_argument
+    add("--peak", type=int, help="queries a second, which are measured if not given")
+    add("--load", type=float, default=SHARE_OF_PEAK, help="the share of the peak to send")
+    add("--ingest", type=int, default=20_000, help="new rows a second")
+    add("--event", nargs="*", choices=EVENTS, default=list(EVENTS), help="in turn")
+    result.set_defaults(rows=8_000_000, file_rows=50_000, max_segment_rows=250_000, stores=1)
+    result.set_defaults(nodes=6, warm_up=12, seconds=20, check=10, deployment=Cluster)
+    result.set_defaults(cores=set(sorted(os.sched_getaffinity(0))[:6]))
     return result
 
 

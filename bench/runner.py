@@ -25,7 +25,9 @@ def binary(text: str) -> Path:
     return Path(shutil.which(text) or text).resolve(strict=True)
 
 
-def parser(description: str | None) -> argparse.ArgumentParser:
+def parser(
+    description: str | None, cache_scale: str = "times the reference caches; 0 is cold"
+) -> argparse.ArgumentParser:
     result = argparse.ArgumentParser(
         description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
@@ -50,7 +52,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--indexers", type=int, default=1, help="indexers")
     add("--indexer-threads", type=int, help="of each indexer, if not one a core")
     add("--stores", type=int, default=2, help="store processes")
-    add("--cache-scale", type=float, default=1, help="times the reference caches; 0 is cold")
+    add("--cache-scale", type=float, default=1, help=cache_scale)
     add("--warm-up", type=int, default=30, help="seconds of load before measuring")
     add("--seconds", type=int, default=30, help="of each measurement")
     add("--check", type=int, default=100, help="answers of each kind to check")

@@ -46,6 +46,9 @@ pub struct LoadArgs {
     /// Queries a second
     #[arg(long, default_value = "800")]
     rate: NonZeroU32,
+    /// Other rates, each from its time in the measurement on, such as 10s=1600,70s=800
+    #[arg(long, value_name = "TIME=RATE", value_delimiter = ',', value_parser = parse_change)]
+    change_rate: Vec<(Duration, NonZeroU32)>,
     /// How long to send load before measuring
     #[arg(long, value_parser = parse_duration, default_value = "0s")]
     warm_up: Duration,
@@ -73,10 +76,26 @@ pub struct LoadArgs {
     /// Also write the report to this file, as JSON
     #[arg(long)]
     json: Option<PathBuf>,
+    /// Write a line of CSV for each query: the second in which it was due, its ms, and its error
+    #[arg(long)]
+    times: Option<PathBuf>,
     #[command(flatten)]
     mix: MixArgs,
     #[command(flatten)]
     usage: UsageArgs,
+}
+
+fn parse_change(text: &str) -> Result<(Duration, NonZeroU32)> {
+    let (time, rate) = text.split_once('=').context("expected a time, `=` and a rate")?;
+    Ok((parse_duration(time)?, rate.parse()?))
+}
+
+impl LoadArgs {
+    /// The rate at a time since the measurement began, which is none during the warm-up.
+    fn rate_at(&self, time: Option<Duration>) -> f64 {
+        let made = self.change_rate.iter().filter(|(from, _)| Some(*from) <= time);
+        made.max().map_or(self.rate, |(_, rate)| *rate).get().into()
+    }
 }
 
 struct LoadRun {
@@ -150,6 +169,10 @@ impl LoadRun {
         let ((before, after), commit_delays_ms) =
             futures::try_join!(usage, self.watch_commits(end))?;
         let mut outcomes = sending.await?;
+        if let Some(path) = &self.args.times {
+            std::fs::write(path, report::times_as_csv(&outcomes))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
         let answered = outcomes.iter().filter(|outcome| outcome.failure.is_none()).count();
         let report = |outcomes: &[QueryOutcome]| {
             LoadReport::new(outcomes, after.cost_since(&before, answered), commit_delays_ms.clone())
@@ -174,7 +197,8 @@ impl LoadRun {
         let mut rng = RandomStream::Arrival.rng(self.args.mix.query_seed, []);
         let (mut due, mut measured) = (start - self.args.warm_up, JoinSet::new());
         for number in 0.. {
-            let gap_s = -(1.0 - rng.f64()).ln() / f64::from(self.args.rate.get());
+            let rate = self.args.rate_at(due.checked_duration_since(start));
+            let gap_s = -(1.0 - rng.f64()).ln() / rate;
             due += Duration::from_secs_f64(gap_s);
             if due >= end {
                 break;
@@ -193,11 +217,12 @@ impl LoadRun {
     }
 
     async fn ask(self: Arc<Self>, number: u64, due: Instant, second: u64) -> QueryOutcome {
-        let LoadArgs { mix, rate, duration, check, deadline, .. } = &self.args;
+        let LoadArgs { mix, duration, check, deadline, .. } = &self.args;
         let (kind, query) = mix.query(&self.generated.world, self.frames, number);
         let mut rng = RandomStream::Arrival.rng(mix.query_seed, [number]);
+        let rate = self.args.rate_at(Some(Duration::from_secs(second)));
         let queries_of_kind =
-            f64::from(rate.get()) * duration.as_secs_f64() * mix.share(&self.generated.world, kind);
+            rate * duration.as_secs_f64() * mix.share(&self.generated.world, kind);
         let is_sampled = rng.f64() * queries_of_kind < f64::from(*check);
         let mut request = query.request();
         request["explain"] = (rng.f64() < EXPLAINED_SHARE).into();

@@ -105,6 +105,14 @@ fn summaries<K: Ord>(
     groups.into_iter().map(|(key, group)| (key, KindSummary::of(&group))).collect()
 }
 
+pub fn times_as_csv(outcomes: &[QueryOutcome]) -> String {
+    let line = |outcome: &QueryOutcome| {
+        let error = outcome.failure.as_ref().map_or("", |failure| &failure.code);
+        format!("{},{:.1},{error}\n", outcome.second, outcome.latency_ms)
+    };
+    outcomes.iter().map(line).collect()
+}
+
 impl LoadReport {
     pub fn new(outcomes: &[QueryOutcome], per_query: MeanCost, commit_delays_ms: Vec<f64>) -> Self {
         let mut messages = BTreeMap::new();
