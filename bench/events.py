@@ -216,7 +216,9 @@ def doubled(cluster: Cluster, seconds: int) -> None:
     cluster.add(*range(cluster.count, 2 * cluster.count))
     cluster.last(seconds)
     cluster.phase("they are halved")
-    cluster.end(signal.SIGTERM, *range(0, 2 * cluster.count, 2), wait=False)
+    # Half of the old nodes and half of the new leave, so that each core keeps one.
+    leaving = [n + n % 2 * cluster.count for n in range(cluster.count)]
+    cluster.end(signal.SIGTERM, *leaving, wait=False)
 
 
 def restarted(cluster: Cluster, _: int) -> None:
