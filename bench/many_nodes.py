@@ -60,7 +60,7 @@ def counting_threads(nodes: list[Node]) -> Iterator[Json]:
                 tasks = [list(folder.iterdir()) for folder in folders]
                 found["threads"] = max(found["threads"], sum(map(len, tasks)) / len(tasks))
                 if len(most := max(tasks, key=len)) > sum(found["most"].values()):
-                    names = ((task / "comm").read_text().strip() for task in most)
+                    names = ((task / "comm").read_text().rstrip("-0123456789\n") for task in most)
                     found["most"] = dict(Counter(names).most_common())
 
     threading.Thread(target=count, daemon=True).start()
