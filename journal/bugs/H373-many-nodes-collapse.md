@@ -1,0 +1,12 @@
+# H373: hundreds of nodes collapse at 800 queries a second (open)
+
+**Found by** a model's study of bb048b95, and again by [the benchmark of many nodes](../events-at-the-peak.md#many-nodes). All nodes shared 32 cores and one store process.
+
+**What the counts show.** When the load began on nodes that had just become ready, 92% of the queries failed. Each answer cost 41 to 103 store reads, where a warm one takes about five, and 460 to 500 CPU ms.
+Nodes logged that their access to the store failed, and that they could not warm up: 3,489 times on 500 nodes, and 23,454 times on 1,000. After a pause, the same 250 nodes bore the load with ingest.
+
+**Cause, by inference.** Nodes that lack their copies send queries to the store, those reads crowd out the copies, and so the nodes stay cold. New segments seem to meet the same loop, since their bytes left the store 10 to 38 times. No run has tested this, such as one that waits for the copies first.
+
+**Threads** grow with the collapse, in several pools at once. The most that were seen in the fullest node of a phase were 28 of the runtime, 17 for chores, 16 that read the cache, 10 for heavy queries and 46 of the kernel's io_uring workers. Each node had `--threads 1`, and could use a third of the cores.
+
+**Tests.** It has none. The benchmark shows it on 250 nodes.
