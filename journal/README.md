@@ -167,6 +167,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [checking-the-fixes](checking-the-fixes.md) | What testers found in the fixes of bfd5146d's bugs, and what is unchecked | Current |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | An independent reading of the tests that changed with the consent, kept names and turns | A record of findings |
 | [checking-the-consent](checking-the-consent.md) | A model tester's runs of the upgrade, and of both modes of commits | A record of findings |
+| [checking-the-consent-again](checking-the-consent-again.md) | A second such check, and one of lists, `since`, samples and windows | A record of findings |
 | [release-0.5.0](release-0.5.0.md) | The long runs, upgrades, installs and timings before that release | Current |
 | [finding-missed-rows](finding-missed-rows.md) | Data and queries that show lost recall | Current |
 | [real-writers](real-writers.md) | What PyIceberg, Spark, Sail and Trino showed | A record of findings |
