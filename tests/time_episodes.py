@@ -1,6 +1,6 @@
 """Prints the CPU time of filters on lists, samples and clips, each beside its plain counterpart.
 
-    PYTHONPATH=tests python tests/time_episodes.py ROWS [KIND…]
+PYTHONPATH=tests python tests/time_episodes.py ROWS [KIND…]
 """
 
 import sys
