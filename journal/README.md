@@ -94,7 +94,8 @@ at which it was written, even where its design is current. [The docs](../README.
 | [indexer-coordination](indexer-coordination.md) | How indexers share a table's work | Current, except for publishing by a catalog commit |
 | [commit-cost](commit-cost.md) | Making a commit's cost independent of the table's size | Current |
 | [freshness](freshness.md) | The time from a commit to its version | Current |
-| [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) |
+| [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) and [indexing-cost](indexing-cost.md) |
+| [indexing-cost](indexing-cost.md) | The indexers' CPU time by job, and joining segments without the table's files | Current |
 | [row-map](row-map.md) | How row maps are stored | Current |
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [many-indexers](many-indexers.md) | Stragglers, the training and the first level among hundreds of indexers | Current |

@@ -7,6 +7,8 @@ while deletes and compactions change the very rows that are being merged.
 
 ## Rebuild, or reuse codes
 
+Segments of ordered rows have since been [joined with their codes](indexing-cost.md#joining-in-place-of-building-again). The others are still rebuilt.
+
 | | Rebuild from Parquet | Reuse codes |
 |---|---|---|
 | Code | The builder that new rows use | A second builder for each of the vector, text and filter parts |
