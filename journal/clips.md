@@ -22,6 +22,19 @@ A row's group and order come from the values by row that aggregates already cach
 
 For each row of the last step in turn, the latest start is found by going back through the steps. The first that is near enough is the clip that ends first and starts last.
 
+## Measured
+
+`PYTHONPATH=tests python tests/time_episodes.py ROWS clips` finds and counts the clips of episodes of 250 frames, within 30 frames. One row in 1,000 is a slip, one in 50 a regrasp, and the rest are moves.
+Each figure is the node's CPU ms, as the median of 13 runs of the debug build on three cores of a very busy machine.
+
+| Request | 1M rows | 10M rows |
+|---|---|---|
+| Count the slips | 1.6 | 1.8 |
+| A slip, then a regrasp | 7.3 | 47 |
+| A slip, then a move | 28 | 238 |
+
+A step that is 49 times as common costs four to five times as much. The first search at 10M rows also spent 0.6 to 0.8 s on the values by row. It took 6 to 7 s in all, while the new node was still packing the table's columns.
+
 ## What remains
 
 - Every page lists the rarest step again, from its own first group on.
