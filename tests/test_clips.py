@@ -153,6 +153,20 @@ def test_exports_batches_and_the_command_give_the_same_clips(lake, service, orac
     assert same(json.loads(line)["clip"]["end"], expected[0][2])
 
 
+def test_a_join_filters_clips_and_adds_to_their_rows(lake, service, table, oracle):
+    episodes = {"episode": range(20), "task": ["stack", "pour"] * 10}
+    service.index(lake.create_table("robots.tasks", pa.table(episodes)), "--filter=episode,task")
+    join = {"ep": {"table": "robots.tasks", "on": ["episode"]}}
+    request = {"join": join, "filter": "ep.task = 'pour'", "select": ["frame_id", "ep.task"]}
+    expected = clips_of(oracle, {"clips": SLIPS, "filter": "episode % 2 = 1 AND episode < 20"})
+    hits = service.search(table, clips=SLIPS, **request, limit=100)["hits"]
+    assert (
+        [tuple(hit["row"].values()) for hit in hits] == [(it[0], "pour") for it in expected] != []
+    )
+    with pytest.raises(Refused, match=r"steps\[0\]: there is no column `ep.task`"):
+        service.search(table, clips=SLIPS | {"steps": ["ep.task = 'pour'"] * 2}, join=join)
+
+
 def test_steps_that_are_too_common_are_read_in_lots_or_refused(lake, service):
     ticks = np.arange(2_100_000)
     rows = pa.table({"tick": ticks, "half": ticks // 1_050_000, "all": ticks * 0})

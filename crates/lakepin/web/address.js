@@ -20,6 +20,10 @@ export const FIELDS = [
   "since_key",
   "join",
   "joined",
+  "steps",
+  "within",
+  "clips_by",
+  "clips_order",
 ];
 /** Those that it has a checkbox for. */
 export const FLAGS = ["exact", "any_word"];

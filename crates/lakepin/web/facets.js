@@ -28,7 +28,9 @@ export function showFacets(result, change, replace) {
     return element("section", {}, heading, values);
   };
   const { table } = result;
-  const columns = table.index.filter.filter((name) => !typeOf(table, name)?.startsWith("map<"));
+  // Clips cannot be counted by value.
+  const countable = result.query.steps ? [] : table.index.filter;
+  const columns = countable.filter((name) => !typeOf(table, name)?.startsWith("map<"));
   find("#facets").replaceChildren(...columns.toSorted((a, b) => isOpen(b) - isOpen(a)).map(panel));
 }
 

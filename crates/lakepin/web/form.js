@@ -77,6 +77,7 @@ export function toForm(table, query) {
   for (const name of FIELDS) fields[name].value = query[name];
   for (const name of FLAGS) fields[name].checked = query[name];
   find("#further").open ||= Boolean(query.since || query.join);
+  find("#clips").open ||= Boolean(query.steps);
   offerOrders();
   for (const [box, text] of unsent) box.value = text;
   showUnsent();

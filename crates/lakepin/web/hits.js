@@ -54,6 +54,7 @@ export function card(result, hit, actions) {
       "footer",
       { title: `row ${hit.position} of ${hit.file}` },
       hit.score !== null && score(result, hit),
+      hit.clip && element("span", { className: "score" }, `${hit.clip.start} to ${hit.clip.end}`),
       play,
       table.index.vector.length > 0 && buttons(result, hit, actions),
     ),

@@ -49,6 +49,7 @@ export function toRequest(table, query) {
     snapshot: snapshotChoice(table, query.snapshot),
     since: query.since && sincePart(table, query),
     join: query.join && joinPart(query.join),
+    clips: query.steps && clipsPart(query),
     side_snapshots: fromLink(query.sides),
     reading: readingOf(query),
     now: query.now,
@@ -94,6 +95,13 @@ function textPart(table, { text, text_column, any_word }) {
 function sincePart(table, { since, since_key }) {
   if (!since_key) throw mistake("since.key: name the columns that tell which rows are the same");
   return { snapshot: snapshotChoice(table, since), key: listed(since_key) };
+}
+
+/** Semicolons outside quotes part the steps. */
+function clipsPart({ steps, within, clips_by, clips_order }) {
+  const filters = steps.match(/(?:'[^']*'|"[^"]*"|[^;])+/g) ?? [];
+  const trimmed = filters.map((step) => step.trim()).filter(Boolean);
+  return present({ by: listed(clips_by), order: clips_order, steps: trimmed, within });
 }
 
 /** It is written as for `--join`. */

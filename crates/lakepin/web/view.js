@@ -127,7 +127,7 @@ function showKeep() {
 }
 
 function showSummary({ query, count, groups, snapshot, since, sides, hits, model, left_out }) {
-  const rows = counted(count, "matching row");
+  const rows = counted(count, query.steps ? "clip" : "matching row");
   const amount = query.distinct_by
     ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
     : [element("b", {}, rows)];
