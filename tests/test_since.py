@@ -5,6 +5,7 @@ import json
 import random
 import subprocess
 from contextlib import closing
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +17,8 @@ from changes.scan import live_rows
 from harness import LAKEPIN, Oracle, Refused, eventually, frames
 from harness.mining import mine
 from harness.queries import FILTERS, TEXTS
-from pyiceberg.types import LongType
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.types import DecimalType, LongType
 
 import lakepin
 
@@ -95,6 +97,8 @@ def new_ids(now, then, request, key):
         example = now.where(vector["like"])[0] if "like" in vector else None
         values = vector.get("values") or now.vectors("embedding")[example].tolist()
         matching["vector"] = {"values": values, "max_distance": vector["max_distance"]}
+    elif vector:
+        matching["filter"] = f"({request.get('filter', 'true')}) AND embedding IS NOT NULL"
     matched = pa.array([row for row, _ in then.ranking(matching)], pa.int64())
     now.sql.register("matched", then.rows.select(key).take(matched))
     same = " AND ".join(f"rows.{it} IS NOT DISTINCT FROM matched.{it}" for it in key)
@@ -195,6 +199,56 @@ def test_columns_may_change_meanwhile(lake, service):
     for sql, key in [("video_uri LIKE 's3%'", "id"), ("true", "video_uri")]:
         with pytest.raises(Refused, match="bad_request: since.snapshot: the index of that snap"):
             found(sql, key)
+
+
+def upsert(table, *rows):
+    """Returns the snapshot."""
+    added = pa.Table.from_pylist(list(rows), schema_to_pyarrow(table.refresh().schema()))
+    replaced = writer.equality_deletes(table, frame_id=[row["frame_id"] for row in rows])
+    return str(writer.commit(table, [writer.data_file(table, added), replaced]))
+
+
+@pytest.mark.parametrize("scale", [2, 3])
+def test_digits_of_another_scale_are_not_compared(lake, service, scale):
+    """W383."""
+    columns = pa.schema({"frame_id": pa.int64(), "force": pa.decimal128(9, 2)})
+    table = lake.create_table(f"since.scale_{scale}", columns.empty_table())
+    first = upsert(table, *({"frame_id": id, "force": Decimal(id)} for id in range(5)))
+    service.index(table, "--filter=frame_id,force")
+    # The head's version would be built again with the new scale.
+    upsert(table, {"frame_id": 0, "force": Decimal(0)})
+    service.catch_up(table)
+    with table.update_schema() as update:
+        update.update_column("force", DecimalType(12, scale))
+    upsert(table, {"frame_id": 8, "force": Decimal(9)})
+    service.catch_up(table)
+    assert ids_of(service.search(table, since=since(first))) == [8]
+    for request in [
+        {"since": since(first), "filter": "force >= 3"},
+        {"since": since(first, "force")},
+    ]:
+        if scale == 2:
+            assert ids_of(service.search(table, **request)) == [8]
+        else:
+            with pytest.raises(Refused, match="since.snapshot: the index of that snapshot"):
+                service.search(table, **request)
+
+
+def test_a_row_is_new_once_its_vector_can_be_found(lake, service):
+    """W384."""
+    columns = pa.schema({"frame_id": pa.int64(), "embedding": pa.list_(pa.float32())})
+    table = lake.create_table("since.late_vectors", columns.empty_table())
+    first = upsert(table, {"frame_id": 0, "embedding": [0, 1]}, {"frame_id": 1})
+    service.index(table, "--filter=frame_id", "--vector=embedding")
+    upsert(table, {"frame_id": 0, "embedding": [1, 1]}, {"frame_id": 1, "embedding": [1, 0]})
+    service.catch_up(table)
+    assert ids_of(service.search(table, since=since(first))) == []
+    assert ids_of(service.search(table, since=since(first), vector={"values": [1, 0]})) == [1]
+
+    upsert(table, *({"frame_id": id, "embedding": [1, 0, id]} for id in range(2, 9)))
+    service.catch_up(table)
+    with pytest.raises(Refused, match="since.snapshot: .* `embedding`"):
+        service.search(table, since=since(first), vector={"values": [1, 0, 0]})
 
 
 def test_what_cannot_be_answered_is_refused(lake, service):

@@ -77,8 +77,9 @@ impl<'a> KeyFinder<'a> {
         let Node { cache, key_lists, .. } = self.node;
         source.view.check_confines(self.time.end).await?;
         let rows = source.view.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
-        let Matching { filter, text, among, .. } = &matching;
-        let question = (&source.table.name, rows, source.is_empty, &selecting, filter, text, among);
+        let Matching { filter, text, vector, among, .. } = &matching;
+        let conditions = (filter, text, vector, among);
+        let question = (&source.table.name, rows, source.is_empty, &selecting, conditions);
         let key = (ObjectId::derived(("keys of", question)), 0);
         let kept = || {
             let Some(summary) = cache.value(key).and_then(|it| it.downcast::<CachedKeys>().ok())

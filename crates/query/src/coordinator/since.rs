@@ -30,7 +30,7 @@ use crate::api::{ErrorCode, QueryError, SearchRequest, Since};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
 use crate::mount::View;
-use crate::protocol::{Matching, RowId, SegmentTask, Selecting};
+use crate::protocol::{Matching, RowId, SegmentTask, Selecting, UsableVectors};
 
 pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
                               that table what is new, and filter by the keys that it gives";
@@ -117,7 +117,8 @@ fn too_large(request: &SearchRequest) -> QueryError {
 }
 
 impl Comparison<'_> {
-    /// The earlier version must index each column that decides a match, unless its snapshot lacked it.
+    /// The earlier version must index each column that decides a match, and with the values that it has now,
+    /// unless its snapshot lacked it.
     fn check_columns(&self, context: &Context) -> std::result::Result<(), QueryError> {
         let (now, then, plan) = (&self.now.view, &self.then.view.root, &self.query.plan);
         let was_null = |field: i32| {
@@ -125,21 +126,26 @@ impl Comparison<'_> {
             column.is_some_and(|it| it.initial_default.is_none())
                 && then.snapshot_schema.field_by_id(field.abs()).is_none()
         };
-        let is_known = |field: &i32| then.columns.filters.contains(field) || was_null(*field);
+        let alike = then.columns_in(now.schema());
+        let is_known = |field: &i32| alike.filters.contains(field) || was_null(*field);
         let searched = plan.matching.text.iter().flat_map(|text| text.columns());
-        let texts = now.columns().texts.iter().filter(|it| !then.columns.texts.contains(it));
+        let texts = now.columns().texts.iter().filter(|it| !alike.texts.contains(it));
         let texts = texts.map(|it| it.field).collect_vec();
         let vector = match &plan.ranking {
-            RankBy::Nearest(vector) if plan.max_distance.is_some() => Some(vector.column),
+            RankBy::Nearest(vector) => Some(vector.column),
             _ => None,
         };
+        let has_other_length = |field: &i32| {
+            then.dimensions.get(field).is_some_and(|it| Some(it) != now.root.dimensions.get(field))
+        };
+        let vector = vector.filter(|it| !alike.vectors.contains(it) || has_other_length(&it.field));
         let mut lacking = (self.key.iter().copied().filter(|field| !is_known(field)))
             .chain(searched.map(|it| it.field).filter(|field| texts.contains(field)))
-            .chain(vector.filter(|it| !then.columns.vectors.contains(it)).map(|it| it.field));
+            .chain(vector.map(|it| it.field));
         let refused = |what: &str| {
             let cause = format!(
                 "the index of that snapshot lacks {what}, or searches it in another way: name a \
-                 snapshot from after the last `lakepin index alter`"
+                 snapshot from after the last `lakepin index alter` or change of that column"
             );
             bad("since.snapshot", cause)
         };
@@ -193,6 +199,9 @@ impl Comparison<'_> {
             let aim = Box::pin(examples.aim(vector)).await.map_err(Failed::Now)?;
             alike.among =
                 Some(Box::pin(self.were_within(&aim, &alike)).await.map_err(Failed::Then)?);
+        } else {
+            let vectors = self.query.plan.matching.vector;
+            alike.vector = vectors.map(|it| UsableVectors::of(&then.view.root, it.field));
         }
         let selecting =
             if let [field] = key { values_of(*field) } else { Selecting::Tuples(key.into()) };
