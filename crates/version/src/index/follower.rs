@@ -141,7 +141,7 @@ impl Follower {
     }
 
     /// The registration of the `known` index, if that still serves `table`. What this process knows
-    /// stands in for what the registry has lost, as a record does.
+    /// stands in for what the registry has lost, as a record does, unless the table has another index by now.
     async fn look_up(
         &self,
         known: &Index,
@@ -149,6 +149,12 @@ impl Follower {
         table: &Table,
     ) -> Result<Option<Arc<Registration>>> {
         if table.metadata.uuid() != known.table.metadata.uuid() {
+            return Ok(None);
+        }
+        if source.registry.get(known.registration.id).is_none()
+            && let IndexLookup::Served(other, _) = judge(&self.catalog, table, source).await?
+            && other.id != known.registration.id
+        {
             return Ok(None);
         }
         let source = match source.registry.lacks(&known.registration) {
