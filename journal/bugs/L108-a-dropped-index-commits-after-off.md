@@ -6,7 +6,7 @@
 
 **Cause.** `off` was recorded only in the live index, while a dropped one keeps its consent for those two commands.
 
-**Fix.** `off` first withdraws the consent of every dropped index that was bound to this name and address.
+**Fix.** `off` first withdraws the consent of every dropped index that was bound to this name and address. Since [L382](L382-a-restore-revives-a-dropped-consent.md), a drop that removes the stamp ends the consent by itself.
 
 **Twins.** A restore of `_lakepin` from before `off` brought the consent back. That is [L109](L109-a-restore-brings-the-consent-back.md).
 An indexer of 0.5.0 that runs on after `off` puts its guard back, so the first new indexer makes the last commit again. The changelog now says so.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the registry recorded `off`, and a planner put back any stamp that was missing.
 
-**Fix.** The consent holds only while the table bears a stamp, as a property or in its guard's name. `off` removes both, and only `commits on`, `create --commits` and the `bind` of a dropped index stamp a table that has none.
+**Fix.** The consent holds only while the table bears a stamp, as a property or in its guard's name. `off` removes both, and only `commits on` and `create --commits` stamp a table that has none. The `bind` of a dropped index did so too until [L382](L382-a-restore-revives-a-dropped-consent.md).
 The permit checks that, so it holds for every commit. No suspension is stored, since the table stays as it is until the operator chooses.
 
 The first form of this failed the protocol's simulation. Where an outage ended `create --commits` between the registry and the stamp, planners served versions without tags. So the registry says that it *awaits* the stamp until the command or a planner has seen it, and only then does a missing one count.
@@ -23,7 +23,7 @@ The price is that a table which loses both marks in another way needs `commits o
 **Twins.** After the restore, `keep` and `alter` committed, and `create` without `--commits` and `bind` stamped the table. So did `drop` followed by `bind`. The last two now record `off`, since the table could not tell against the consent afterwards.
 A planner that read the registry before `off` and the table after it is stopped by the same rule.
 
-**What is left** is a limit. An `off` that finds no stamp to remove makes no commit, so the table reads the same with it and without, and a backup from before it is believed. That is so for a dropped index and where the catalog had refused the stamp. No indexer commits in either case, but `bind` and `keep` may.
+**What is left** is a limit. An `off` that finds no stamp to remove makes no commit, so the table reads the same with it and without, and a backup from before it is believed. That is so where the catalog had refused the stamp. No indexer commits then, but `bind` and `keep` may.
 A backup that holds an `on` which was not yet carried out brings that back too, and the next indexer finishes it. That is one from before the upgrade, or from the moment between the two steps of `on`.
 
 **Test.** `tests/catalogs/test_consent_after_a_restore.py`, all of whose cases fail without the fix.

@@ -1,11 +1,16 @@
-# L382: a restore brings back the consent of a dropped index (open)
+# L382: a restore brings back the consent of a dropped index
 
 **Found by** a model tester, at 7467272a. It saw the commits, and no loss.
 
-**How it shows.** A backup of `_lakepin` holds a dropped index that had the consent. After `index commits off` and a restore, `bind` stamps the table and its indexers commit, and `keep --release` removes a tag.
+**How it showed.** A backup of `_lakepin` holds a dropped index that had the consent. After `index commits off` and a restore, `bind` stamps the table and its indexers commit, and `keep --release` removes a tag.
 
-**Cause.** [The rule of L109](L109-a-restore-brings-the-consent-back.md) holds only for live indexes, because a drop removes the stamp and [keeps the consent](L108-a-dropped-index-commits-after-off.md).
+**Cause.** [The rule of L109](L109-a-restore-brings-the-consent-back.md) held only for live indexes, because a drop removed the stamp and [kept the consent](L108-a-dropped-index-commits-after-off.md).
 
-**A likely fix.** A drop ends the consent once its own last commit is made.
+**Fix.** The rule holds for dropped indexes too: their consent counts only while the table bears a stamp. So a drop can make its own last commit, also when it is repeated after an interruption, and that commit ends the consent.
+`bind` then brings the index back without commits, until `index commits on`.
 
-**Test.** `tests/catalogs/test_consent_forgotten.py`, which is expected to fail.
+The price is that `keep --release` no longer removes a tag after a drop. It refuses as it does after `off`, and says how an engine removes a last tag safely ([L80](L80-expiry-deletes-live-files-after-our-last-tag.md)). `--remove-guard` is the operator's own order, and needs no consent.
+
+`off` still withdraws the consent of dropped indexes in the registry, since it may fail to remove the stamp, and a later index may set another.
+
+**Test.** `tests/catalogs/test_consent_forgotten.py`, whose case was an expected failure before the fix. `test_last_tag.py` has the refusal.

@@ -76,5 +76,4 @@ def test_a_restore_does_not_bring_back_that_of_a_dropped_index(own_lake, consent
     restore(tmp_path / "backup", home)
     own_lake.lakepin("index", "bind", NAME)
     now = table.refresh().metadata_location
-    with known_bug("L382", "it has committed"):
-        assert now == written, "it has committed"
+    assert now == written, "it has committed"

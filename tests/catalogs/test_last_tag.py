@@ -46,6 +46,13 @@ def leave_a_gap(table):
     return head
 
 
+def lose_our_tags(table):
+    """An engine removes them. The properties still show the consent."""
+    ours = [name for name in tags(table) if name.startswith("lakepin")]
+    updates = tuple(RemoveSnapshotRefUpdate(ref_name=name) for name in ours)
+    table.catalog.commit_table(table, (), updates)
+
+
 def set_head(table, snapshot):
     update = SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=snapshot)
     table.catalog.commit_table(table.refresh(), (), (update,))
@@ -137,12 +144,23 @@ def test_the_release_of_the_last_tag_leaves_a_guard_if_its_snapshot_lies_behind_
     table = indexed_without_indexers(own_lake)
     own_lake.lakepin("keep", NAME, "paper")
     head = leave_a_gap(table)
-    own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
+    lose_our_tags(table)
     assert list(tags(table)) == ["paper"]
-    assert "stays" in own_lake.lakepin("keep", NAME, "paper", "--release").stdout
+    own_lake.lakepin("keep", NAME, "paper", "--release")
     assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
     writer.expire(table)
     assert remove_guard(own_lake) == 0 and not tags(table)
+
+
+def test_a_release_after_a_drop_leaves_the_last_tag_and_says_how_to_remove_it(own_lake):
+    """L382. The consent has ended."""
+    table = indexed_without_indexers(own_lake)
+    own_lake.lakepin("keep", NAME, "paper")
+    leave_a_gap(table)
+    own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
+    refused = own_lake.lakepin("keep", NAME, "paper", "--release", check=False)
+    assert refused.returncode == 2 and "two tags of your own" in refused.stderr
+    assert list(tags(table)) == ["paper"]
 
 
 def test_a_gap_counts_although_a_writers_totals_hide_the_earlier_files(own_lake, monkeypatch):
@@ -179,7 +197,7 @@ def test_two_releases_at_once_do_not_count_on_each_others_tag(own_lake):
     ):
         own_lake.environment["LAKEPIN_CATALOG"] = uri
         own_lake.bind_address(NAME, uri)
-        own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
+        lose_our_tags(table)
         relay.before = send_together
         list(pool.map(lambda name: own_lake.lakepin("keep", NAME, name, "--release"), names))
     assert pins(table) == {head}
@@ -292,7 +310,7 @@ def test_a_command_during_an_expiry_leaves_a_tag(own_lake, command):
     table = indexed_without_indexers(own_lake)
     if "keep" in command:
         own_lake.lakepin("keep", NAME, "paper")
-        own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
+        lose_our_tags(table)
     victim = writer.append(table, frames(10, 10))
     writer.append(table, frames(20, 10))
     expiry = table.refresh().maintenance.expire_snapshots().by_id(victim)
@@ -332,9 +350,10 @@ def test_a_replace_leaves_no_tag_of_ours_as_the_only_ref(own_lake, past):
         own_lake.lakepin("keep", NAME, "paper")
     if past == "off":
         own_lake.lakepin("index", "commits", NAME, "off")
-    elif past != "default":
+    elif past == "drop":
         own_lake.lakepin("index", "drop", NAME, "--force")
-    if past == "release":
+    elif past == "release":
+        lose_our_tags(table)
         own_lake.lakepin("keep", NAME, "paper", "--release")
     head = table.refresh().metadata.current_snapshot_id
     replace_by_an_empty_table(table)

@@ -1,6 +1,6 @@
 //! Withdraws the consent to commits from the indexes that a table had before.
 //!
-//! A dropped index keeps its consent, since its kept names can still be released and `bind` can bring it back.
+//! The consent of a dropped index counts while the table bears a stamp, which `off` may fail to remove.
 
 use itertools::Itertools;
 use lakepin_lake::{Catalog, Table};

@@ -12,9 +12,10 @@ use crate::stored::registry::Registration;
 impl Registration {
     /// Whether `table` no longer shows the consent. `index commits off` removes the stamp, and a restore of the
     /// registry cannot bring that back. So only the operator's word puts a stamp on a table without one.
+    /// A drop removes the stamp too, and no table shows whether an `off` has followed that.
     pub(crate) fn has_lost_its_stamp(&self, table: &Table) -> bool {
         let was_stamped = self.binding.is_stamped && !self.binding.awaits_stamp;
-        self.is_live() && was_stamped && properties::stamp(table).is_none()
+        (was_stamped || !self.is_live()) && properties::stamp(table).is_none()
     }
 
     /// Ends such a consent, before a decision after which the table could not tell against it.

@@ -99,7 +99,8 @@ impl Withheld {
             Self::Risk(risk) => risk.cause(),
             Self::Denied => "the catalog has refused them",
             Self::Unstamped => {
-                "it has lost lakepin's properties and guard, as it does when commits are turned off"
+                "it has lost lakepin's properties and guard, as it does when commits are turned off or \
+                 its index is dropped"
             }
             Self::Displaced => "the indexers of another address have put their index's stamp on it",
         }
