@@ -47,6 +47,7 @@ class Upheaver(Operator):
             self._drop_index(name)
             time.sleep(rng.uniform(0, 8))
             self._command("index", "bind", name)
+            self._command("index", "commits", name, "on")
 
     def replace(self, rng):
         self.keep(rng)
