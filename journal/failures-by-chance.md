@@ -29,6 +29,22 @@ No other test needs a light query to call all nodes. The requests of `promises`,
 
 A test that expects the simulation to miss with one random stream in a thousand was a third kind. Each change of a policy drew other streams, so it failed after ten minutes of searching. [H74](bugs/H74-three-schedules-miss-their-bounds.md) says why it is gone.
 
+## A test that judged lateness on shared cores
+
+In a later full run, the six starting nodes of `test_placement.py` did not take 85% of a copy from each other. A loop of that start gave these shares, on a debug build.
+
+| Cores | Starts | Under 0.85 | Lowest |
+|---|---|---|---|
+| Two, with no busy loop | 12 | None | 0.94 |
+| Two, beside ten busy loops | 8 | None | 0.94 |
+| One, beside twenty busy loops | 54 | 2 | 0.79 |
+
+**Cause.** In all 54 starts, each object of over 10 kB that left the store twice did so because its first owner said that it lacked the object and was not about to copy it. A node says so of a table that it has not opened 2 s after its start (`is_stuck`), so that a node which cannot start holds up nobody. In the start that was read line by line, those answers began 2.15 s after the first node's start, and came from nodes that had not begun to copy. The test therefore rests on a deadline. It now runs on cores of its own, with the same bounds.
+
+**Wrong guesses.** No question to a first owner had timed out. Letting a plan for other members than today's rule nothing out changed nothing: 3 of 54 starts were still under 0.85.
+
+**What is left.** The 2 s count from the process's start, and include the wait for the members to settle, which may take 10 s. So in a large cluster that starts as a whole, many nodes may say this. That is a lead for [H373](bugs/H373-many-nodes-collapse.md), and has not been tested.
+
 ## The length of a run
 
 A full run took 22 to 24 minutes, and should take 15. Its shared phase was the sum of the workers' waits: 20,000 s on 32 workers, which used 15 cores.

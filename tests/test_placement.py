@@ -63,7 +63,9 @@ def read_by_a_query(service, table, node):
     return answer["explain"]["store_bytes"]
 
 
+@pytest.mark.own_cores
 def test_the_index_leaves_the_store_once_and_a_lost_zone_leaves_a_copy_of_it(lake, table):
+    """Starting nodes leave the store to a first owner only if that opens the table within 2 s."""
     with Zoned(lake, nodes=6, indexers=0) as service:
         service.await_ready()
         eventually(lambda: service.total(FROM_PEERS, range(6)) > 0.85 * table.served_bytes)
