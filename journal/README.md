@@ -129,6 +129,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [serving](serving.md) | One model for routing, and one plan for residency | Current |
 | [taking-turns](taking-turns.md) | Two warm sides, copies in idle time, and the newest query first | Current |
 | [events-at-the-peak](events-at-the-peak.md) | Faults and an overload at a measured peak, and many nodes at 800 queries a second | Current |
+| [users-rates](users-rates.md) | 800 queries and 200,000 new rows a second on one machine, beside bb048b95 | Current |
 | [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
 | [handovers](handovers.md) | Zones, and nodes that join and leave | Current |
 | [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
