@@ -39,11 +39,11 @@ In a later full run, the six starting nodes of `test_placement.py` did not take 
 | Two, beside ten busy loops | 8 | None | 0.94 |
 | One, beside twenty busy loops | 54 | 2 | 0.79 |
 
-**Cause.** In all 54 starts, each object of over 10 kB that left the store twice did so because its first owner said that it lacked the object and was not about to copy it. A node says so of a table that it has not opened 2 s after its start (`is_stuck`), so that a node which cannot start holds up nobody. In the start that was read line by line, those answers began 2.15 s after the first node's start, and came from nodes that had not begun to copy. The test therefore rests on a deadline. It now runs on cores of its own, with the same bounds.
+**Cause.** In all 54 starts, each object of over 10 kB that left the store twice did so because its first owner said that it lacked the object and was not about to copy it. A node says so of a table that it has not opened 2 s after its start (`is_stuck`), so that a node which cannot start holds up nobody. In the start that was read line by line, those answers began 2.15 s after the first node's start, and came from nodes that had not begun to copy. The test therefore rests on a deadline. It now runs on cores of its own, with the same bounds. A model that had not written this change agreed, and noted that nothing now tests a start on crowded cores.
 
 **Wrong guesses.** No question to a first owner had timed out. Letting a plan for other members than today's rule nothing out changed nothing: 4 of 54 starts were still under 0.85.
 
-**What is left.** The 2 s count from the process's start, and include the wait for the members to settle, which may take 10 s. So in a large cluster that starts as a whole, many nodes may say this. That is a lead for [H373](bugs/H373-many-nodes-collapse.md), and has not been tested.
+**What is left.** The 2 s count from the node's start, and include the wait for the members to settle, which may take 10 s. So in a large cluster that starts as a whole, many nodes may say this. That is a lead for [H373](bugs/H373-many-nodes-collapse.md), and has not been tested.
 
 ## The length of a run
 

@@ -14,3 +14,5 @@ The price is that `keep --release` no longer removes a tag after a drop. It refu
 `off` still withdraws the consent of dropped indexes in the registry, since it may fail to remove the stamp, and a later index may set another.
 
 **Test.** `tests/catalogs/test_consent_forgotten.py`, whose case was an expected failure before the fix. `test_last_tag.py` has the refusal.
+
+A model that had not written the change read its tests. Four in `test_last_tag.py` now lose lakepin's tags by an engine, in place of a drop, and keep their assertions but for one. No test now shows the notice that a release leaves a guard, or a release after an interrupted drop.
