@@ -346,7 +346,7 @@ TEST_BINARY=../target/release/lakepin ../.venv/bin/python -m history /tmp/histor
 | `--first-long-fault 1` | The faults of 70 s begin with the second of their list, which pauses an indexer |
 | `--rows 160000` | The table is large enough for vector searches to go through the directory of cells. The report counts the answers that did, and those that the runs ranked by BM25 |
 
-It exits with 1 if a promise was broken. That includes [known issue](../README.md#known-issues) B3, which the runs of `pytest` let pass: a named snapshot that expired without a reader's pin, within 15 s of the work's start, beside a fault, or after a user's tag had gone. The folder keeps the record, the logs and `violations.json`, and running
+It exits with 1 if a promise was broken. That includes [known issue](../docs/known-issues.md) B3, which the runs of `pytest` let pass: a named snapshot that expired without a reader's pin, within 15 s of the work's start, beside a fault, or after a user's tag had gone. The folder keeps the record, the logs and `violations.json`, and running
 the command on it again only checks it.
 
 The long run above was last made at commit 841de3e, where it broke no promise in 1,091,496 queries and 520 faults, but was not judged on refusals or deadlines.

@@ -190,4 +190,4 @@ The hold does not cover long work, or work on an older snapshot. For those a nod
 | A batch, or a first page with a cursor, on `exact`, `ref` or `as_of` | At once, if files have been removed since its snapshot. It waits for the pin, which takes 1 to 4 s, for up to three quarters of its deadline |
 
 Anyone who may search is a reader, so their cost is bounded. At most 256 snapshots are pinned, each for six hours by one planner. Beyond the commits that are due anyway, all readers together get one for each 130 s, or three in a row after a time with none.
-On REST they get none over 45 s after the newest snapshot, or if the table deletes its metadata files. Work without a pin runs all the same, and an expiry can end it with `snapshot_expired`. That is [known issue](../README.md#known-issues) B3.
+On REST they get none over 45 s after the newest snapshot, or if the table deletes its metadata files. Work without a pin runs all the same, and an expiry can end it with `snapshot_expired`. That is [known issue](../docs/known-issues.md) B3.

@@ -51,8 +51,16 @@ def test_the_pages_that_code_names_exist():
             assert (REPOSITORY / page).exists(), f"{source} names {page}"
 
 
-def test_the_readme_lists_every_bug_that_a_test_expects():
-    listed = re.findall(r"^- ([LSWHB]\d+):", (REPOSITORY / "README.md").read_text(), re.MULTILINE)
+def bugs_on(page):
+    return re.findall(r"^- ([LSWHB]\d+):", (REPOSITORY / page).read_text(), re.MULTILINE)
+
+
+def test_the_readme_lists_the_open_losses_and_wrong_answers():
+    assert bugs_on("README.md") == [it for it in bugs_on("docs/known-issues.md") if it[0] in "LSW"]
+
+
+def test_the_known_issues_list_every_bug_that_a_test_expects():
+    listed = bugs_on("docs/known-issues.md")
     for source in files("*.py"):
         for bug in re.findall(r'known_bug\(\s*"([LSWHB]\d+)"', source.read_text()):
             assert bug in listed, f"{source} expects {bug}"

@@ -12,6 +12,6 @@ A commit that holds its lock runs to its end. The other catalogs' locks end with
 **Cost.** A metastore that does not answer can hold up a stop for 15 s, and the lock then stays. `lakepin cluster` kills its children after 8 s.
 
 **What was left.** The tester also saw writers wait for up to 31 s after a planner was killed, where the documents said 20 s. Only a planner looks for left locks, so the takeover comes first, and the documents now say so.
-Every indexer could look, but the others would then also free a live planner's lock during a slow swap, and let a writer overwrite its tags. That was not tried. A command that gets a signal still counts as killed ([H7](../../README.md#known-issues)).
+Every indexer could look, but the others would then also free a live planner's lock during a slow swap, and let a writer overwrite its tags. That was not tried. A command that gets a signal still counts as killed ([H7](../../docs/known-issues.md)).
 
 **Test.** `test_an_indexer_that_is_stopped_in_a_commit_leaves_no_hive_lock` in `tests/catalogs/test_locks.py`.

@@ -130,7 +130,7 @@ def check_end_of_cursor(choices, snapshot, page):
     if record.during("unindexed", *since, name=main.name):
         return
     require(error["code"] == "snapshot_expired", Promise.ERRORS, error)
-    # The README's known issue B3: an expiry can end a cursor on a named snapshot.
+    # The known issue B3: an expiry can end a cursor on a named snapshot.
     named = (replace(it, received=page["received"]) for it in choices if not it.is_of_head)
     if any("snapshot_expired" in true_errors(it) for it in named):
         return
