@@ -66,7 +66,7 @@ Even with the lists, the first four seconds have a p99 of 2 to 5 s, which was no
 One zone of twelve nodes was paused at 250 queries a second, with the first, second, third and fifth changes of the first table, and with cores to spare. No query failed.
 The first three seconds had a p99 of 526 to 882 ms, while segments without a second copy were cold, and the sixth had 424.
 
-[At half of the peak](../docs/performance.md#nodes-that-fail-join-and-leave), nearly every event overloads the nodes, and refusals last for 20 s after a zone has resumed. That was not traced, and the earlier code was not run beside it.
+[At half of the peak](figures-of-0.5.0.md#nodes-that-fail-join-and-leave), nearly every event overloads the nodes, and refusals last for 20 s after a zone has resumed. That was not traced, and the earlier code was not run beside it.
 Ingest adds about a third to a query's CPU time, and the events ran side by side, so that load may be near the real peak. An overload may also feed itself: on busy cores, the earlier code's row fetches read up to ten times the bytes, probably on second owners without narrow columns.
 A run at 250 queries a second, on a machine with a load of over 100, refused queries before any event, and so shows nothing.
 

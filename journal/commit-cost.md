@@ -185,7 +185,7 @@ A planner holds one data file for each 8 KiB of its `--memory` at a time, and 65
 | A commit that adds, removes or restates more files than a planner holds, or rewrites their manifests. Catching up with as many | Tasks sort the manifests' files and compare them with the index. The planner then takes the differences in steps, removals first. If there are several steps, rows that a compaction has moved may be indexed again |
 | The indexers' own records of the files are lost | Tasks make them again from the segments, and no data file is indexed again |
 
-Later commits wait for such a change, and queries are refused if that takes over a minute. So expire or rewrite a large table a part at a time. [Sizing](../docs/performance.md#very-many-data-files) has the figures.
+Later commits wait for such a change, and queries are refused if that takes over a minute. So expire or rewrite a large table a part at a time. [Sizing](figures-of-0.5.0.md#very-many-data-files) has the figures.
 
 #### Vectors of another length
 

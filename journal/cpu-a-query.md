@@ -109,7 +109,7 @@ The commit "Try fewer copies of waiting vectors" has the last two. Decoding and 
 
 ## At 40M rows
 
-These are the runs behind [the manual's figures](../docs/performance.md#forty-million-rows), in CPU ms a query. The host was busy: the virtual cores waited 64, 169 and 54 s during the newer build's runs
+These are the runs behind [the manual's figures](figures-of-0.5.0.md#forty-million-rows), in CPU ms a query. The host was busy: the virtual cores waited 64, 169 and 54 s during the newer build's runs
 and the cold runs that followed each, and 2, 0 and 25 s during those of 0.4.0. So the step from the earlier 0.42 to 0.40 is within the noise.
 
 | | Commit 0190b36c | Release 0.4.0 |

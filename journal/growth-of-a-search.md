@@ -1,7 +1,7 @@
 # Which work of a search grows with the table
 
 The aim is that ten times the rows at most double a query's CPU time, and at most quadruple a prompt's. The vector stages alone still miss the first half: they grow 2.9 times for the mix, 3.1 for a typical query and 3.9 for a prompt.
-[Whole nodes](../docs/performance.md#ten-times-the-rows) grow as much, although I had expected their fixed costs to hide half of it. Why was not traced. Their context switches double, which points to scans that no longer count as short.
+[Whole nodes](figures-of-0.5.0.md#ten-times-the-rows) grow as much, although I had expected their fixed costs to hide half of it. Why was not traced. Their context switches double, which points to scans that no longer count as short.
 
 Figures are from `corpus reference:64 --segment-rows 2000000 --nodes 4 --queries 60`, with `--rows 10000000` and with `--rows 100000000 --shards 2`. `--keep` saves building the table again.
 Times are of single runs on an AMD EPYC at a load of about 80, so trust the counts.

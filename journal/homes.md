@@ -62,7 +62,7 @@ A profile of eighty nodes was flat, and its largest part was waking threads. Thr
 The benchmark had measured idling before the load, when four nodes may still be copying. It now does so afterwards.
 
 These are single runs at 4a1ac888, built by `cargo install`, on a quiet machine with 32 cores. No query failed, and all 286 checked answers were right.
-The first had `--warm-up 15 --seconds 25 --check 3`, and the others `--rate 10 --warm-up 5 --seconds 30 --check 3`. [The manual](../docs/performance.md#a-thousand-nodes) has the figures with targets.
+The first had `--warm-up 15 --seconds 25 --check 3`, and the others `--rate 10 --warm-up 5 --seconds 30 --check 3`. [The manual](figures-of-0.5.0.md#a-thousand-nodes) has the figures with targets.
 
 | `--cache-scale` | 80 | 5 | 2 |
 |---|---|---|---|

@@ -83,4 +83,4 @@ The indexers took 131 CPU s for 4.5M rows, with relabelling, compaction and merg
 Commit to searchable took 3.3 s at the median and 6.1 s at the p99.
 
 The full rate was run only for 22 s, on a table of 1M rows and before any compaction. The p99 of 25 commits was 5.2 s, and three indexers took 55 CPU s.
-[Later runs of 80 s](../docs/performance.md#ingest) on a quiet machine confirmed the six cores.
+[Later runs of 80 s](figures-of-0.5.0.md#ingest) on a quiet machine confirmed the six cores.

@@ -139,7 +139,7 @@ The benchmark had been given a named key and larger caches by default, which hid
 | The first upsert, the second, and one with a new planner | 4.8, 2.7 and 4.3 s | 7.5, 3.1 and 6.7 | 26, 11 and 33 |
 | A compaction, and an expiry, of 1,000 files | 7.0 and 1.6 s | 6.7 and 2.3 | 9.3 and 2.6 |
 
-The other times are in [the docs](../docs/performance.md#very-many-data-files). Each run ended with the right count of rows. All steps after the first upsert ran beside the reading of keys, and the run on 1M files had only four cores for its last steps.
+The other times are in [the docs](figures-of-0.5.0.md#very-many-data-files). Each run ended with the right count of rows. All steps after the first upsert ran beside the reading of keys, and the run on 1M files had only four cores for its last steps.
 
 From 100,000 to 10M files, a further file adds 41 bytes to the planner's peak, and from 1M on 9. The rest comes from its own tasks, which reach their full size at about 1M files. Nothing was done to shrink those.
 At 10M files, the benchmark's one key lies in 1,000 manifests, which each upsert reads until the background has caught up. A new planner did that alone, on one thread.

@@ -89,7 +89,7 @@ After both changes the p99 was 172 ms alone and 273 ms beside mining. That run h
 At a separation of 0.05, the first list of 10 rows a hit often ran out, since the sample that ends it is rough. That cost a second sweep of 3 CPU s, and a third slice with 12,000 requests for 22 MB.
 The first list now has 20 rows a hit. A sweep takes a cell's likeliest example first, and does not refine a row for another whose floor lies above the row's bounds. So the doubled list still takes 3.1 CPU s.
 For one set of examples, the store's requests fell from 28,600 to 16,500, and its bytes from 4.5 to 4.1 GB. The hits were 99.994% of those of `exact`.
-[The docs](../docs/performance.md#features) have the times.
+[The docs](figures-of-0.5.0.md#features) have the times.
 
 Reading no gaps between vectors would save up to half of the bytes. It was not tried, since a request costs about as much money as 40 CPU ms.
 

@@ -100,7 +100,7 @@ The slowest kinds were the typical query with an example, at 441, 679 and 469 ms
 
 ## Forty million rows, and Lance
 
-Commit d35e2dc7 and 8ee7dcd took turns on a machine of the same kind, with the commands in [the manual](../docs/performance.md#forty-million-rows). The 4M rows had the defaults of `bench/sizes.py`, with `--rate 100 --warm-up 5 --seconds 5`.
+Commit d35e2dc7 and 8ee7dcd took turns on a machine of the same kind, with the commands in [the manual](figures-of-0.5.0.md#forty-million-rows). The 4M rows had the defaults of `bench/sizes.py`, with `--rate 100 --warm-up 5 --seconds 5`.
 
 | CPU ms a query, in each run | The mix | Typical | Prompt | Key |
 |---|---|---|---|---|

@@ -107,7 +107,7 @@ out. In both, one kind had a recall of 0.900, on a few checked answers at most.
 
 ## With the marks
 
-Commit 6f3140aa ran on a quiet machine, with the command in [the manual](../docs/performance.md#beside-lance-and-qdrant), but without timing the first queries. Lance had IVF_SQ with at least 208 probes, refined twice.
+Commit 6f3140aa ran on a quiet machine, with the command in [the manual](figures-of-0.5.0.md#beside-lance-and-qdrant), but without timing the first queries. Lance had IVF_SQ with at least 208 probes, refined twice.
 Both indexes were built once, while Qdrant's was built on other cores.
 
 | Run | lakepin's peak, q/s (p99 and CPU ms) | Its next trial | Lance's peak | Ratio |
