@@ -69,7 +69,7 @@ the reason. The metastore logs that as an error.
 
 | Who commits | With the fix | Without it |
 |---|---|---|
-| Indexers | As on any catalog | Never, so [no tag protects running queries](../docs/catalogs.md#without-commits). `doctor` warns of that |
+| Indexers | As on any catalog | Never, so [no tag protects running queries](../docs/commits.md#without-commits). `doctor` warns of that |
 | `index create`, `index drop` and `keep` | As on any catalog | Under the table's lock, as an engine does, and with an engine's risk: do not suspend the command, or rename or drop the table while it runs |
 
 Without the fix, a command that gets no reply renews its lock and waits for up to five minutes. If it still cannot tell whether its commit will land, it leaves the lock, and writers wait until the metastore lets that lapse.
@@ -80,4 +80,4 @@ A metadata file is then deleted when a commit pushes it off the table's log. A r
 Its own writers delete them once the log is full, and lakepin's commits fill it sooner, so turn the property off on every copy.
 
 lakepin makes no commit to such a table until you give `--allow-commits` to `index create` or `index bind`. By that you say that no other table shares its metadata files.
-The consent holds only for the bound name and catalog addresses, so no copy inherits it, and a renamed table needs it again. Without it the table is indexed and searched, but [has no pins](../docs/catalogs.md#without-commits), and `keep` is refused.
+The consent holds only for the bound name and catalog addresses, so no copy inherits it, and a renamed table needs it again. Without it the table is indexed and searched, but [has no pins](../docs/commits.md#without-commits), and `keep` is refused.

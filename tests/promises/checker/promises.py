@@ -15,13 +15,13 @@ class Promise(Enum):
     PAGES = "All pages have one snapshot of each table, and no row comes twice. docs/queries.md"
     BATCH = "A batch has one snapshot of each table, and answers each query once. docs/http.md"
     SIDE = "An answer names the snapshot of each table that a subquery read. docs/filters.md"
-    REPEATS = "With its `reading`, a query means the same again, or is refused. docs/queries.md"
+    REPEATS = "With its `reading`, a query means the same again, or is refused. docs/snapshots.md"
 
     # 2. Never older than asked.
     FRESH = "The snapshot was the head within 60 s, or `max_staleness_ms`. docs/promises.md"
-    STALENESS = "An answer over 60 s old has a true `staleness_ms`. docs/queries.md"
+    STALENESS = "An answer over 60 s old has a true `staleness_ms`. docs/snapshots.md"
     AT_LEAST = "`at_least` gives that snapshot or a descendant. docs/promises.md"
-    NAMED = "`exact`, `ref` and `as_of` give that snapshot, in its own schema. docs/queries.md"
+    NAMED = "`exact`, `ref` and `as_of` give that snapshot, in its own schema. docs/snapshots.md"
 
     # 3. Equal to a scan.
     MATCHES = "Each hit passes the filter and the text, and is no example. docs/queries.md"
@@ -37,7 +37,7 @@ class Promise(Enum):
     COMMITS = "Another engine finds every commit that a writer had confirmed. docs/promises.md"
     HARMLESS = "lakepin's commits change only its own properties and tags. docs/guide.md"
     ALTERS = "An alter holds for the head from then on, and for no older one. docs/indexes.md"
-    KEPT = "A kept snapshot stays, under its name and with its definition. docs/queries.md"
+    KEPT = "A kept snapshot stays, under its name and with its definition. docs/snapshots.md"
     VERIFIED = "The index covers every live row once, as `verify` shows. docs/cli.md"
     NO_CRASH = "No process ends by itself or panics. docs/operations.md"
     RECOVERS = "After faults, everything works again without a command. docs/operations.md"
