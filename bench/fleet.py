@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
-"""Starts one role of a run on several machines. Every machine runs `setup` first.
+"""Takes one step of a run on several machines. Every machine runs `setup` first.
 
-The steps, in order: `catalog` on the driver; `store` on the store machines; `gateway` on all
-others; `create` on the driver; `write` and `indexer` on the query machines; `declare` on the
-driver; `serve` on the query machines; and then `load` or `kinds` on the driver. A load that checks
-its answers needs `scan` on the query machines. While `count` runs there, loads also give system
-calls and context switches. `ingest` adds rows from the writers' machines, and `metrics PATTERN`
-sums up the nodes' metrics.
+`fleet_run.py` takes all steps in their order. Afterwards, `load`, `kinds` and `metrics PATTERN` on
+the driver look further, and `stop serve` and `serve` on the query machines try another binary.
+While `count` runs there, loads also give system calls and context switches.
 
-The machines divide `write` and `scan` into the `--shares` of `setup`. So `--rows` is the size of
-one share, and a load's `--scanners` is their number.
+`write` and `scan` first take the number of shares into which the machines divide them. So `--rows`
+is the size of one share, and a load's `--scanners` is their number.
 
 Servers stay in the background until `stop` or `kill` names them, and all other steps return when
 they are done. Further arguments go to the command behind a step.
@@ -35,6 +32,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 import fleet_meter
+import fleet_usage
 import kernel_counts
 import limits
 import stages
@@ -58,9 +56,9 @@ class Fleet:
     nodes: list[str]
     stores: list[str]
     writers: list[str]
+    indexers: list[str]
     logs: str
     per_machine: int
-    shares: int
     address: str | None
 
     @property
@@ -75,7 +73,7 @@ class Fleet:
         ports = range(NODE_PORT, NODE_PORT + self.per_machine)
         return [f"http://{node}:{port}" for port in ports for node in self.nodes]
 
-    def take_shares(self, step: str, more: list[str]) -> None:
+    def take_shares(self, step: str, shares: str, *more: str) -> None:
         """Takes shares until none is left, so that slow machines take fewer.
 
         Share 0 goes last, since its writer commits them all.
@@ -85,9 +83,8 @@ class Fleet:
             f"INSERT INTO shares VALUES ('{name}', 1) ON CONFLICT (name)"
             " DO UPDATE SET taken = shares.taken + 1 RETURNING taken"
         )
-        take = ["psql", os.environ["LAKEPIN_CATALOG"], "-qAtc", count]
-        while (share := self.shares - int(subprocess.check_output(take))) >= 0:
-            command = [self.lakepin, "sandbox", step, TABLE, f"--turn={share}/{self.shares}", *more]
+        while (share := int(shares) - int(sql(count))) >= 0:
+            command = [self.lakepin, "sandbox", step, TABLE, f"--turn={share}/{shares}", *more]
             if all(subprocess.call(command) for _ in range(TRIES)):
                 raise SystemExit(f"this failed {TRIES} times: {shlex.join(command)}")
 
@@ -149,6 +146,12 @@ class Fleet:
         return [self.lakepin, "sandbox", "load", TABLE, *settings, *seed, *more]
 
 
+def sql(statement: str) -> str:
+    """The catalog's database also holds what the machines tell each other."""
+    command = ["psql", os.environ["LAKEPIN_CATALOG"], "-qAtc", statement]
+    return subprocess.check_output(command, text=True).strip()
+
+
 def new_seed() -> int:
     return random.getrandbits(31)
 
@@ -176,8 +179,10 @@ def start_catalog(address: str, subnet: str) -> None:
         print(f"host all all {subnet} trust", file=rules)
     start = f"{programs}/pg_ctl -D {data} -l {data}/log -o '-h {address} -N 3000' start"
     subprocess.run(["su", "postgres", "-c", start], check=True)
-    counts = "CREATE TABLE shares (name text PRIMARY KEY, taken int)"
-    subprocess.run(["su", "postgres", "-c", f"psql -c '{counts}'"], check=True)
+    sql(
+        "CREATE TABLE shares (name text PRIMARY KEY, taken int);"
+        " CREATE TABLE done (step text, machine text, PRIMARY KEY (step, machine))"
+    )
 
 
 def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> tuple[float, str]:
@@ -240,7 +245,7 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
         case "write" | "scan":
             with ThreadPoolExecutor(SHARES_AT_ONCE) as workers:
                 for worker in [
-                    workers.submit(fleet.take_shares, step, more) for _ in range(SHARES_AT_ONCE)
+                    workers.submit(fleet.take_shares, step, *more) for _ in range(SHARES_AT_ONCE)
                 ]:
                     worker.result()
         case "ingest":
@@ -257,6 +262,9 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
             pids = [file.read_text() for file in pid_files("serve")]
             arguments = [kernel_counts.__file__, str(COUNTS_PORT), *pids]
             fleet.start(step, *arguments, program=sys.executable)
+        case "usage":
+            arguments = [fleet_usage.__file__, str(HOME), f"{fleet.logs}/usage.jsonl"]
+            fleet.start(step, *arguments, program=sys.executable)
         case "stop" | "kill":
             end(more, signal.SIGTERM if step == "stop" else signal.SIGKILL)
         case "metrics":
@@ -269,24 +277,31 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
             fleet.run(step, *more)
 
 
+def load_fleet() -> Fleet:
+    fleet = Fleet(**json.loads((HOME / "fleet.json").read_text()))
+    fleet.enter()
+    return fleet
+
+
+def set_up(arguments: list[str]) -> None:
+    setup = argparse.ArgumentParser(prog="fleet.py setup")
+    for name in ["lakepin", "me", "driver", "logs"]:
+        setup.add_argument(f"--{name}", required=True)
+    for name in ["nodes", "stores", "writers", "indexers"]:
+        setup.add_argument(f"--{name}", required=True, nargs="+")
+    setup.add_argument("--per-machine", type=int, default=1, help="nodes on a query machine")
+    setup.add_argument("--address", help="listen only here, as in a rehearsal on one machine")
+    HOME.mkdir(parents=True, exist_ok=True)
+    fleet = Fleet(**vars(setup.parse_args(arguments)))
+    (HOME / "fleet.json").write_text(json.dumps(asdict(fleet)))
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("step", help="`setup`, one of the steps above, or any lakepin command")
     parser.add_argument("more", nargs=argparse.REMAINDER)
-    args, file = parser.parse_args(), HOME / "fleet.json"
+    args = parser.parse_args()
     if args.step == "setup":
-        setup = argparse.ArgumentParser(prog="fleet.py setup")
-        for name in ["lakepin", "me", "driver", "logs"]:
-            setup.add_argument(f"--{name}", required=True)
-        for name in ["nodes", "stores"]:
-            setup.add_argument(f"--{name}", required=True, nargs="+")
-        setup.add_argument("--writers", nargs="+", default=[], help="the machines for `ingest`")
-        setup.add_argument("--per-machine", type=int, default=1, help="nodes on a query machine")
-        setup.add_argument("--shares", type=int, required=True, help="of each `write` and `scan`")
-        setup.add_argument("--address", help="listen only here, as in a rehearsal on one machine")
-        HOME.mkdir(parents=True, exist_ok=True)
-        file.write_text(json.dumps(asdict(Fleet(**vars(setup.parse_args(args.more))))))
+        set_up(args.more)
     else:
-        fleet = Fleet(**json.loads(file.read_text()))
-        fleet.enter()
-        carry_out(fleet, args.step, args.more)
+        carry_out(load_fleet(), args.step, args.more)

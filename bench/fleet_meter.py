@@ -38,6 +38,12 @@ def metrics(urls: list[str], pattern: str) -> dict[str, dict[str, float]]:
     return series
 
 
+def total(urls: list[str], pattern: str) -> float | None:
+    """Of all series whose names match, if any node has answered."""
+    values = [value for by_node in metrics(urls, pattern).values() for value in by_node.values()]
+    return sum(values) if values else None
+
+
 def spread(urls: list[str], pattern: str) -> Iterator[str]:
     for name, by_node in sorted(metrics(urls, pattern).items()):
         values = by_node.values()
