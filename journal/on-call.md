@@ -56,3 +56,7 @@ cached encoded, and are decoded one at a time. That replaces the copy that addin
 
 `writes` puts one small file in the index's folder and removes it. While the table has no index, `commits` sets a property and a tag
 named `lakepin-doctor…` in one commit, and removes them in another. It makes no commit to a copy, or [where one could do harm](what-may-commit.md#what-a-commit-may-do). `indexer` compares the writer's clock with this machine's.
+
+## The checks of `doctor` since commits need consent
+
+`commits` reports commits that are withheld or await the operator's choice. `expiry` reports an expiry that has left running queries less than five minutes. No check commits to the table any more.

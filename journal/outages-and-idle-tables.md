@@ -77,3 +77,22 @@ The backlog comes as one version of about 110 segments, and queries move to it a
 
 The longer wait was dropped. It gained nothing, probably since that version is of the head at the indexers' return, and so already over 30 s old. A wait without that bound would only turn slow answers into refusals.
 The nodes idle while the backlog is built. The next thing to try is to announce each finished segment as coming, as a merge does, so that they copy meanwhile.
+
+## The proof of freshness in detail, as of commit a1f476e9
+
+A node serves a version only if it can prove that its snapshot was the head within the last 55 s. The rest of the promised 60 s is for the query itself.
+
+Three nodes, the *watchers*, poll the catalog and the state file, and the others ask them. A watcher says how old its last read is, and the asking node counts that age from when it sent its call.
+A delay on the network can therefore only make a proof look older. If the watchers fall behind, other nodes poll the catalog in their place.
+
+After a failover, a watcher may still be reading the old server. So **a node moves to a version only after its own read of the catalog has shown that snapshot on `main`.**
+It takes up its share of the version at once, since other nodes' queries need that. Each node has its own times for these reads, so that all together make at most 50 a second for a table.
+That delays a version by up to 0.1 s on five nodes, and 20 s on a thousand. A node on which a query waits reads at once.
+
+Every node also reads each table every 20 s, and for `ref` and `as_of`. It believes only the peers that have seen the metadata file of its last read.
+Their proof counts only for a file that its own catalog has had, and for no later time than its own read. A node that has lost its catalog thus keeps its version until the proof lapses.
+
+A proof needs no retained snapshot. A snapshot was the head at or after any read that showed it as the head, or that had a lower sequence number. So the index advances even if each snapshot expires before its version is published.
+
+An expiry or a replace cuts the history of `main`, and can hide a rollback of the served snapshot. A node then reads the table's earlier metadata files, back to the last head that it had traced. Queries with `max_staleness_ms` wait for that.
+The same files show whether `main` had a new version's snapshot, if that expired before any node saw it.

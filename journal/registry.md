@@ -112,3 +112,15 @@ Such a clone differs from the original only in what its table shows. So an alter
 Where no planner replies within 5 s, or the command can make no commit, the command goes through. A second alter or `bind` then undoes it without a rebuild. `--purge` deletes nothing while an indexer of the original runs and reaches its catalog.
 An indexer of such a clone can become the planner. It then delays indexing, can cost a rebuild, and lets the clone's commands through. Such a clone also has the original's consent to commits.
 So give a clone another address, or at least turn `write.metadata.delete-after-commit.enabled` off in it.
+
+## What a command compares to rule out a clone
+
+At a bound address, `alter`, `drop`, `commits`, `folders` and `keep` are refused if the command's catalog can be told from the index's own. `bind` compares nothing, since by it the operator says which catalog that is.
+
+| The command compares | With |
+|---|---|
+| A random value that it commits, if it may commit. `keep` does so only on REST and Hive, and `commits` never | What a running indexer sees |
+| Otherwise, its SQLite file, PostgreSQL server or Glue account, and on other catalogs the table's commits | Those of a running indexer |
+| If no indexer runs, its database and the table's commits | Those that the index last saw |
+
+A table that leaves the catalog for a while can lose its index to an up-to-date copy, which passes for the renamed table. On SQLite and PostgreSQL, the copy does so only once it has had a commit.

@@ -46,3 +46,7 @@ A hit has its score only in its own clip, so that each clip shows its hit. A row
 | 2,000 unmerged clips of 25 frames | 265 | 1,355 |
 
 A mined set meets the target. A short page misses it, since it hashes every match at about 7 ns each, while `order_by` reads only its first keys.
+
+## The edges of a window on floats
+
+A window has the rows of `order BETWEEN t - around AND t + around`, where `t` is the hit's value written as a literal. A float with a fraction and over 6 digits, or such a double with over 15, stands for every `t` that rounds to it.
