@@ -1,10 +1,11 @@
 # Journal
 
 Each entry records one design decision: the problem, the options that were tried, and their numbers. An entry's figures and constants are those of the time
-at which it was written, even where its design is current. [The docs](../README.md#docs) describe today's product, and [the glossary](glossary.md) defines the terms that these entries use.
+at which it was written, even where its design is current. [The docs](../README.md#docs) describe today's product, and [the journal's glossary](glossary.md) defines the terms that these entries use.
 
-[bugs/](bugs) has one entry for each bug since release 0.3.0, by its id: `L` is lost data, `S` security, `W` a wrong answer, `H` a crash, hang or outage, and `B` another broken promise.
-[cost-of-0.4.0](cost-of-0.4.0.md) has what their fixes cost together.
+An entry whose code has been deleted says so under its title.
+
+[The index of bugs](bugs/README.md) lists each bug since release 0.3.0 by its subject. [cost-of-0.4.0](cost-of-0.4.0.md) and [cost-of-the-fixes](cost-of-the-fixes.md) have what their fixes cost together.
 
 ## Vector search
 
@@ -112,11 +113,12 @@ at which it was written, even where its design is current. [The docs](../README.
 | [publishing-without-a-race](publishing-without-a-race.md) | Publishing by a conditional write | Current, but [tagging-before-serving](tagging-before-serving.md) replaces its timing of tags |
 | [tagging-before-serving](tagging-before-serving.md) | Tagging a snapshot before it is served | Current |
 | [commits-by-consent](commits-by-consent.md) | Why lakepin commits to a table only with consent | Current |
+| [what-may-commit](what-may-commit.md) | Every commit, and every write or deletion of a table's file | Current, as amended by [commits-by-consent](commits-by-consent.md) |
 | [expiry-without-commits](expiry-without-commits.md) | Serving and publishing beside an expiry, without tags | Current |
 | [kept-names](kept-names.md) | Why a tag is searched only once it is kept | Current |
 | [registry](registry.md) | Which index a table has, among copies, clones and restores | Current |
 | [checking-the-registry](checking-the-registry.md) | What a model and a simulation found in the registry | Current |
-| [definitions](definitions.md) | Which definition a snapshot or a tag has | A kept tag bears its definition, and a takeover is confirmed |
+| [definitions](definitions.md) | Which definition a snapshot or a tag has | Its inference for engines' tags is replaced by [kept-names](kept-names.md) |
 | [whose-index](whose-index.md) | Telling copies and clones apart by their traces | Replaced by [registry](registry.md) |
 | [migration](migration.md) | Bringing the indexes of earlier releases to format 5 | Current |
 | [what-may-delete](what-may-delete.md) | Every deletion and overwrite of an index's files, and what authorises it | Current |
@@ -126,14 +128,14 @@ at which it was written, even where its design is current. [The docs](../README.
 
 | Entry | Subject | Status |
 |---|---|---|
-| [serving](serving.md) | One model for routing, and one plan for residency | Current |
+| [serving](serving.md) | One model for routing, and one plan for residency | Partly replaced by [taking-turns](taking-turns.md) |
 | [taking-turns](taking-turns.md) | Two warm sides, copies in idle time, and the newest query first | Current |
 | [events-at-the-peak](events-at-the-peak.md) | Faults and an overload at a measured peak, and many nodes at 800 queries a second | Current |
 | [users-rates](users-rates.md) | 800 queries and 200,000 new rows a second on one machine, beside bb048b95 | Current |
 | [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
-| [handovers](handovers.md) | Zones, and nodes that join and leave | Current |
+| [handovers](handovers.md) | Zones, and nodes that join and leave | Partly replaced by [taking-turns](taking-turns.md) |
 | [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
-| [after-a-lost-zone](after-a-lost-zone.md) | What the survivors of a lost zone do to themselves, and a backlog that is announced | Current |
+| [after-a-lost-zone](after-a-lost-zone.md) | What the survivors of a lost zone do to themselves, and a backlog that is announced | Partly replaced by [taking-turns](taking-turns.md) |
 | [detours](detours.md) | Where the cores go after a fault, and calls that only avoid a queue | Its detours are replaced by [taking-turns](taking-turns.md) |
 | [unsteady-nodes](unsteady-nodes.md) | Nodes that lose time in bursts | Current |
 | [homes](homes.md) | A table on only some of a thousand nodes | Current |
@@ -179,6 +181,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [going-wide](going-wide.md) | Every feature, on a table unlike the generated one | A record of findings |
 | [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
 | [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Current figures |
+| [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |
 | [earlier-figures](earlier-figures.md) | The figures of releases 0.1.0 and 0.2.0 | Earlier figures |

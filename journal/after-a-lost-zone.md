@@ -1,5 +1,7 @@
 # What the survivors of a lost zone do to themselves
 
+**Part of the code that this entry describes has been deleted.** Since [taking turns](taking-turns.md), both owners are warm, and a lost node's parts are copied in idle time.
+
 ## The problem
 
 [At 250 queries a second](room-and-rations.md), a killed zone got 64 queries refused, and a paused one left 7 of 12 seconds slow.

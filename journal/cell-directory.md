@@ -1,5 +1,7 @@
 # A directory of cells
 
+**This entry describes code that has been deleted.** [The directory of cells](directory-of-cells.md) replaced it.
+
 ## The problem
 
 From 10M to 100M rows, the CPU of a query may grow at most fourfold. Two of its steps are linear in the table: the pass

@@ -1,5 +1,7 @@
 # Checking the registry
 
+**Part of the code that this entry describes has been deleted.** [The consent](commits-by-consent.md) replaced `--allow-commits`.
+
 ## The problem
 
 [The registry's rules](registry.md) had been checked only as a prototype in Python, with atomic commands. Nothing showed that the Rust code kept the same promises, or what happens when a command dies halfway.

@@ -1,5 +1,7 @@
 # Who takes the closer look
 
+**This entry describes code that has been deleted.** [Searching by marks](searching-by-marks.md) replaced its rules.
+
 [The closer look](recall-by-construction.md) is a pass over the stretches of all matching cells. It had two faults. Shuffled rows had no stretches, so their pass read
 every row and went over its budget of 64 ms at 9M rows. And a third of the reference mix took it at 10M rows, mostly for nothing.
 

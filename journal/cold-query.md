@@ -1,5 +1,7 @@
 # The cold query
 
+**Part of the code that this entry describes has been deleted.** [Recall by construction](recall-by-construction.md) replaced its choice of cells.
+
 ## The problem
 
 With 10M rows in 2,000 segments and nothing cached, p99 should be under 400 ms, in at most three waves. A wave of a thousand

@@ -1,5 +1,7 @@
 # Nodes that never got warm
 
+**Part of the code that this entry describes has been deleted.** [Serving](serving.md) replaced most of it.
+
 ## The problem
 
 The first run at 10M rows answered nothing. At 400 q/s on nodes that had just started, all 3,920

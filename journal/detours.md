@@ -1,5 +1,7 @@
 # Where the cores go after a fault
 
+**Part of the code that this entry describes has been deleted.** [Taking turns](taking-turns.md) replaced the detours.
+
 ## The problem
 
 At half of the peak, a lost zone had 4,148 of 10,000 queries refused. Twelve nodes then ran that load, 498 queries a second, with cores to spare, while each second's counts and each node's plans were logged.

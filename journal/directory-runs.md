@@ -1,5 +1,7 @@
 # The directory's runs
 
+**Part of the code that this entry describes has been deleted.** Runs no longer hold cells, which have [their own directory](directory-of-cells.md).
+
 ## Problem
 
 Every query visited every segment. On 2,004 segments and 16 nodes, one row by its key cost 11.7 ms of CPU, and the newest ten rows 42.5.

@@ -1,5 +1,7 @@
 # Glossary
 
+These are the terms of the code and of the journal. [The manual's glossary](../docs/glossary.md) has those that a user meets.
+
 Snapshot, manifest, data file, tag and branch mean what they do in Iceberg. The *head* of a table is the newest snapshot of `main`.
 
 ## The index

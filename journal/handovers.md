@@ -1,5 +1,7 @@
 # Nodes that come and go
 
+**Part of the code that this entry describes has been deleted.** [Taking turns](taking-turns.md) replaced its rates of copying, and what happens to a lost node's parts.
+
 ## The problem
 
 A model tester ran 0.4.0 through a cloud's ordinary events, on twelve nodes with six cores, 4M rows, the reference caches and 130 queries a second. The loss of a zone failed 13 to 17% of the queries.

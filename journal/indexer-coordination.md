@@ -1,5 +1,7 @@
 # How indexers share a table's work
 
+**Part of the code that this entry describes has been deleted.** [A conditional write](publishing-without-a-race.md) replaced publishing by a catalog commit.
+
 ## The problem
 
 Any number of indexers must speed up one table, survive kills and pauses, and still publish a lone small

@@ -1,5 +1,7 @@
 # Membership and placement
 
+**Part of the code that this entry describes has been deleted.** [Placement](placement.md) replaced its bound on load.
+
 ## Finding each other
 
 A thousand nodes may start at once, and a node that believes in a small cluster takes on too many objects and reads them

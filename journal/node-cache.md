@@ -1,5 +1,7 @@
 # A node's caches
 
+**Part of the code that this entry describes has been deleted.** [Disk waves](disk-waves.md) replaced its blocking reads.
+
 A warm query reads many small blocks from the disk cache, in synchronous code, within 3 CPU ms. What is kept is a large range
 (a warmed object, or a joined read), and what is asked for is any part of it.
 

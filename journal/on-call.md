@@ -1,5 +1,7 @@
 # Seeing who is slow
 
+**Part of the code that this entry describes has been deleted.** Since [commits need consent](commits-by-consent.md), `doctor` makes no trial commit, and `--allow-commits` is gone.
+
 ## The problem
 
 250 refusals left no line, a slow query's line named no client, and a burst of 60 timeouts had a rate of 0, since its counter was born with it.

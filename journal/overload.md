@@ -1,5 +1,7 @@
 # Overload and fair shares
 
+**Part of the code that this entry describes has been deleted.** [Admission on many nodes](admission-on-many-nodes.md) replaced its signal of overload, and [taking turns](taking-turns.md) the order of a standing line.
+
 ## The problem
 
 The first design bounded the number of queries in flight. It kept a node alive at twice its peak, but one client that exported `*` on 32 connections

@@ -1,5 +1,7 @@
 # Which node holds a segment, and who knows it
 
+**Part of the code that this entry describes has been deleted.** [Serving](serving.md) replaced its routing.
+
 ## The problem
 
 On [real machines](real-machines.md) the service collapsed whenever nodes failed under full load. The guesses then were

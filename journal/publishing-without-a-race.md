@@ -1,5 +1,7 @@
 # Publishing without a race against the writers
 
+**Part of the code that this entry describes has been deleted.** [Tagging before serving](tagging-before-serving.md) replaced its timing of tags.
+
 ## The problem
 
 A version became visible in a catalog commit, which has to win the same compare-and-swap as every writer. With four writers and

@@ -1,5 +1,7 @@
 # Serving: one model for routing, and one plan for residency
 
+**Part of the code that this entry describes has been deleted.** [Taking turns](taking-turns.md) replaced its choice between the owners, its cold second copies and its fixed rates of copying.
+
 ## The problem
 
 Routing and cache planning had grown by one patch for each collapse ([real machines](real-machines.md), [placement](placement.md),

@@ -1,5 +1,7 @@
 # The CPU of a warm vector search
 
+**Part of the code that this entry describes has been deleted.** See [the directory of cells](directory-of-cells.md) and [the cost of a cell](cost-of-a-cell.md).
+
 ## The problem
 
 The vector search and the intersection before it were 40% of the nodes' CPU for the typical query, nearly all of it waiting

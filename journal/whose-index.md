@@ -1,5 +1,7 @@
 # Whose index it is
 
+**This entry describes code that has been deleted.** [The registry](registry.md) replaced it.
+
 ## The problem
 
 An index was tied to its table by the UUID alone. `register_table` and `rewrite_table_path` keep the UUID and the properties, so a copy named the

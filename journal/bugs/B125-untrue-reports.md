@@ -1,5 +1,7 @@
 # B125: reports passed a lost tag and a refused version
 
+**Part of the code that this entry describes has been deleted.** lakepin now commits [only by consent](../commits-by-consent.md).
+
 **Found by** a model tester, at bfd5146d.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # B162: an upgrade refused a tag that was served before
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, at 3157ef9e.
 
 **How it showed.** Two kinds of tag that bfd5146d serves got 404 from new nodes, although the changelog says that earlier tags keep their definitions. One is an engine's tag that was set on the head, removed after an alter and set again. The other is a kept name that an engine has moved together with its maximum age, even if no alter ever ran.

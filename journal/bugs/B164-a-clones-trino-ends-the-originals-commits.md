@@ -1,5 +1,7 @@
 # B164: an old Trino in a clone ended the commits to the original
 
+**Part of the code that this entry describes has been deleted.** lakepin now commits [only by consent](../commits-by-consent.md).
+
 **Replaced.** The search for old writers is deleted, since lakepin now [commits only by consent](../commits-by-consent.md). `test_the_consent_does_not_hold_in_a_clone_whose_old_trino_does_not_end_it` covers this case.
 
 **Found by** a model tester of the fix of [L60](L60-commits-make-old-trino-lose-rows.md), which caused it.

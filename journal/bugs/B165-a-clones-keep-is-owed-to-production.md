@@ -1,5 +1,7 @@
 # B165: a clone's repeated keep is owed to production
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, at d9e99e2c.
 
 **How it shows.** Production releases a name that a clone still has. After `keep` of that name on the clone, production reports it as lost.

@@ -1,5 +1,7 @@
 # B38: `keep` could not give a tag its endless age on a table without an index
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester, who followed the upgrade step of [L5](L5-kept-tag-ages-out.md).
 
 **How it showed.** The command said that the table has no index, and the tag could still age out.

@@ -1,5 +1,7 @@
 # B62: a sound file stayed corrupt after a damaged first read
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester. 0.3.0 has it too, with 503.
 
 **How it showed.** The first query that selected a large binary column of a PyIceberg file met a flipped bit, in the file or in one reply. It could get the damaged value, which stayed in the cache.

@@ -1,5 +1,7 @@
 # B87: lakepin's tags stay for good once it may no longer commit
 
+**Part of the code that this entry describes has been deleted.** lakepin now commits [only by consent](../commits-by-consent.md).
+
 **Found by** a model tester, on real processes. Release 0.4.0 moves the guard.
 
 **How it shows.** An indexed table gets `write.metadata.delete-after-commit.enabled`. The guard and the pins of that moment then never move, and PyIceberg ignores their maximum age. So expiry never frees their snapshots, nor the rows that are deleted later.

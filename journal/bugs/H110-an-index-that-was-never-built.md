@@ -1,5 +1,7 @@
 # H110: a declared index was never built
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester.
 
 **How it showed.** An index with `--index-location` had its stamp, and commits were then withheld. After `index drop` and an `index create` in the default place, queries got `index_behind` for good.

@@ -1,5 +1,7 @@
 # H134: Another query's stall gets healthy segments skipped
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester, at 163d7f14. H108's fix caused it.
 
 **How it shows.** Beside a stalled read of another table, 13 of 16 searches with `allow_partial` ended at half of their deadline. `skipped` named the segments.

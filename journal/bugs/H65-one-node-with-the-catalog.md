@@ -1,5 +1,7 @@
 # H65: a watcher never hears of the one node that has the catalog (fixed)
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** `test_one_node_that_has_the_catalog_keeps_all_others_fresh`, in one of three runs. Twenty more runs passed, so the cause was found by reading, and then shown with a test that forces it.
 
 **How it showed.** One node refused every query with `catalog_unavailable` for as long as the outage lasted, while the others were fresh.

@@ -1,5 +1,7 @@
 # L22: the recipe for near-duplicates deleted the last copies beside a writer
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model that tested the clients.
 
 **How it showed.** A writer deleted the frames that stood for the duplicates, after the recipe's check and before its commit. Both commits succeeded, and no copy was left.

@@ -1,5 +1,7 @@
 # L25: two recipes changed values that they should have left alone
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester of the clients, before release 0.4.0.
 
 **How it showed.** After `drop_duplicates` or `try_new_model`, every NULL `list<struct>` or `map<_, struct>` in a rewritten file was empty, in the user's table.

@@ -1,5 +1,7 @@
 # L26: Trino's replace ended the index, and stranded kept snapshots
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester, with Trino 434 on Hive 2.3.10.
 
 **How it showed.** After `CREATE OR REPLACE TABLE`, every query got "has no index". After the advised `index create`, kept snapshots were older than the index, and `index orphans --delete` offered to remove the only index that had them.

@@ -1,5 +1,7 @@
 # L27: without commits, a new address lost an alter, and a rollback sent nodes back
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester on Hive 2.3.9, in the fix of [L11](L11-clone-harms-the-index.md). No release had it.
 
 **How it showed.** The indexers got a second metastore in their list, and nodes and commands kept the old address. An alter before the next write was confirmed, and vanished with that write.

@@ -1,5 +1,7 @@
 # L38: `drop_duplicates` read the old schema after a rename
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester of the clients.
 
 **How it showed.** A column was renamed to `frame_id`, and no write followed. The recipe failed, or, if another column had had that name, it deleted or doubled a row that it had not counted.

@@ -1,5 +1,7 @@
 # L4: commits to a copy deleted the original's current metadata file
 
+**Part of the code that this entry describes has been deleted.** lakepin now commits [only by consent](../commits-by-consent.md).
+
 **Found by** four model testers.
 
 **How it showed.** A table with `write.metadata.delete-after-commit.enabled` was registered under a second name, or its catalog was cloned. After `doctor` or `index create` on the copy,

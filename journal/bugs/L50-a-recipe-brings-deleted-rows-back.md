@@ -1,5 +1,7 @@
 # L50: the recipe for near-duplicates brought deleted rows back
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, at bfd5146d.
 
 **How it showed.** After `drop_duplicates` on a table with equality deletes, 100 deleted frames were back and 100 updated ones had two rows.

@@ -1,5 +1,7 @@
 # L50b: the recipes still refused a table after the compaction that they asked for
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, after the first fixes to bfd5146d.
 
 **How it showed.** After Spark's `rewrite_data_files` with `rewrite-all`, both recipes went on refusing a table that had had equality deletes. It was seen once, and had no script.

@@ -1,5 +1,7 @@
 # L55: a second login harmed the index
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester, at bfd5146d.
 
 **How it showed.** Under another PostgreSQL login, `index create --index-location` replaced production's index. An alter under another login than the indexers' removed renamed columns. A name that another login had kept was never reported as lost.

@@ -1,5 +1,7 @@
 # L6: the recipe for near-duplicates deleted rows that should stay
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester of the clients, at release 0.3.0.
 
 **How it showed.** Run twice in a row, the recipe deleted every copy of 500 frames. It also deleted a frame's row outside the filter, and left the one inside.

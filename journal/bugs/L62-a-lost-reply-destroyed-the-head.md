@@ -1,5 +1,7 @@
 # L62: one lost reply made the recipe for near-duplicates destroy the table's head
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, after the first fixes to bfd5146d.
 
 **How it showed.** Glue's reply to the commit of `drop_duplicates` was lost, and afterwards no engine could read the table.

@@ -1,5 +1,7 @@
 # L63: the recipes changed the far times of imported files
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, after the first fixes to bfd5146d.
 
 **How it showed.** Both recipes turned 9999-12-31 into 1816-03-29 in files that Spark had written and `add_files` had imported.

@@ -1,5 +1,7 @@
 # L71: the recipe for a new model erased a renamed column
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, after the first fixes to bfd5146d.
 
 **How it showed.** While `try_new_model` embedded, a column was renamed and a new one got its old name. After `adopt_new_model`, the renamed column was null on `main`. A column that was dropped and added again got its values back.

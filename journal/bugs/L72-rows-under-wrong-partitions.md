@@ -1,5 +1,7 @@
 # L72: the recipe for near-duplicates filed rows under wrong partition values
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, after the first fixes to bfd5146d.
 
 **How it showed.** The partitioning changed and a writer appended while `drop_duplicates` ran. Filters on the new partition column then missed the rewritten rows, in every engine.

@@ -1,5 +1,7 @@
 # L83: after a recipe or `to_iceberg`, Spark's `DELETE` removed rows with NaN
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, at b7e88470.
 
 **How it showed.** After `drop_duplicates`, `DELETE WHERE force < 100` also deleted the 100 rows whose `force` was NaN. Without the recipe they stayed.

@@ -1,5 +1,7 @@
 # L91: an old Java writer on a branch was forgotten
 
+**Part of the code that this entry describes has been deleted.** lakepin now commits [only by consent](../commits-by-consent.md).
+
 **Replaced.** The search for old writers is deleted, since lakepin now [commits only by consent](../commits-by-consent.md). The tests named here went with it.
 
 **Found by** a model tester, at f4522167, with an imitation of such a writer.

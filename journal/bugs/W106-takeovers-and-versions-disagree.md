@@ -1,5 +1,7 @@
 # W106: older snapshots change their definition
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** There are three ways, which break invariant 4 of [versions](../../docs/architecture.md#invariants) or the rule that older snapshots keep their definition. Tags that have a note are not affected.

@@ -1,5 +1,7 @@
 # W107: an alter that was called off defines a later tag
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** The planner is killed after it has noted a takeover, and before it publishes. The user calls the alter off, commits, and keeps that snapshot before an indexer is back. The tag is searched with the definition that never served. So are the other snapshots of that time, once the index's folder is lost.

@@ -1,5 +1,7 @@
 # W109: a tag that is set anew unseen keeps its old definition
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** A tag is noted and the index is altered. While no indexer runs, an engine removes the tag and sets it again on the same snapshot. It is searched with the old definition, although [versions](../publishing-without-a-race.md#which-version-a-query-gets) promises a new note or `not_found`.

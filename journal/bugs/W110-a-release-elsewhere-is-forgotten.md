@@ -1,5 +1,7 @@
 # W110: a release at an unbound address is forgotten
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** A name is kept and the index is altered. The name is released at an unbound address, and an engine sets it on the same snapshot before a planner has missed it. Once the metadata log has forgotten the release, the tag is searched with the old definition. The fix of [W97](W97-a-new-tag-gets-an-old-note-elsewhere.md) promises the new one or a refusal.

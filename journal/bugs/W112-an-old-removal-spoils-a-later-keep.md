@@ -1,5 +1,7 @@
 # W112: an old removal at an unbound address spoils a later `keep`
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** A node has an unbound address, at which a name is released, or kept again, while no indexer runs. The metadata log forgets that, and the same snapshot is then kept under that name at the bound address. Across an alter, that node refuses the kept name with `not_found` or `index_behind`. The message of the first advises another `keep`, which would replace the tag's definition.

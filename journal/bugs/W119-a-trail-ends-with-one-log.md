@@ -1,5 +1,7 @@
 # W119: a tag that was set anew goes back to the old definition
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** An engine removes a tag and sets it again after an alter, while no indexer runs. Nodes search it with the new definition. After 110 more commits they search it with the old one, and the next planner notes that. With 90 commits they do not.

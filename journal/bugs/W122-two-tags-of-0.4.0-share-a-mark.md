@@ -1,5 +1,7 @@
 # W122: a restored tag of release 0.4.0 gets the definition of a later one
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, on real processes.
 
 **How it shows.** Release 0.4.0 keeps the head, and the catalog is backed up. It releases the name, alters the index and keeps the name again. After the upgrade and a restore of the backup, the tag has the newer definition. Release 0.4.0 does the same.

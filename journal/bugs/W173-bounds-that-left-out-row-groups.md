@@ -1,5 +1,7 @@
 # W173: `to_iceberg` recorded bounds that left out whole row groups
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester, after the first fixes to bfd5146d.
 
 **How it showed.** In a saved set of over 128 MiB with one text of over 4 kB, a filter of PyIceberg's found none of its 19 rows.

@@ -1,5 +1,7 @@
 # W41: `values` far from their kin missed shuffled frames
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester, on a running node with default settings. It is the rest of W2.
 
 **How it showed.** On 1M shuffled frames in two scenes, a frame with much noise had a recall@10 of 0.77, and `2p - n` as `values` had 0.84. The same vector as `like` and `unlike` had 1.0.

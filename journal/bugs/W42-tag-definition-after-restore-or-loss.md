@@ -1,5 +1,7 @@
 # W42: a tag changed its definition in two more ways
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester of the operator's tools, after [W9](W9-kept-tag-changes-definition.md).
 
 | How it showed | Cause |

@@ -1,5 +1,7 @@
 # W46: the recipe for a new model changed the metric
 
+**Part of the code that this entry describes has been deleted.** [No recipe rewrites a table](../recipes.md) any more.
+
 **Found by** a model tester of the clients, before release 0.4.0.
 
 **How it showed.** After the recipe, an `l2` index ranked by cosine.

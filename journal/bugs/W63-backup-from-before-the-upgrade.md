@@ -1,5 +1,7 @@
 # W63: a backup from before the upgrade brought a tag back with another definition
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** Under 0.3.0 an index was altered, its head was kept, and the catalog was backed up. After the upgrade and another alter, the tag was released by mistake and the backup was restored. The tag counted 330 rows, and had counted 110.

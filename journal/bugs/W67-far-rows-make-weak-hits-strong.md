@@ -1,5 +1,7 @@
 # W67: distant, unrelated rows turned off the closer look
 
+**Some code or tests that this entry names have since been deleted or renamed.**
+
 **Found by** a model tester, on a running node with default settings. Release 0.3.0 had it too.
 
 **How it showed.** Frames of a conveyor each show a part. `like` one of them, in other episodes, had a recall@10 of 0.88 once a third of the table was another camera's frames, far away. Without those it had 1.0.

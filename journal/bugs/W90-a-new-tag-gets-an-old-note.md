@@ -1,5 +1,7 @@
 # W90: an engine's tag gets the definition of a released one
 
+**Part of the code that this entry describes has been deleted.** A tag is now searched [only once it is kept](../kept-names.md).
+
 **Found by** a model tester, in random histories on real processes. Release 0.4.0 gives the right answer.
 
 **How it shows.** A user keeps the head as `paper`, releases it, turns stemming on, and tags the same head as `paper` with an engine. The new tag is searched without stemming, and counts one row for `towels` where the head counts two.
