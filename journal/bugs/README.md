@@ -188,6 +188,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B165](B165-a-clones-keep-is-owed-to-production.md): A clone's repeated keep is owed to production
 - [B190](B190-a-refused-release-removes-the-tag.md): A refused release had removed the tag
 - [B227](B227-search-keeps-a-lost-name-and-fails.md): `search --keep` set a lost name's tag and then failed
+- [B440](B440-a-released-name-blocks-the-drop.md): A released name still blocks `index drop` (**open**)
 
 ## Schemas and alters
 

@@ -8,7 +8,7 @@ from changes import writer
 from changes.catalogs import NAME, ReadOnly, stop
 from changes.checks import index_folder, index_status, outcome, refusal
 from formats.histories import towels
-from harness import Service, eventually, kept_tag
+from harness import Service, eventually, kept_tag, known_bug
 
 PAPER = {"ref": "paper"}
 FIRST = "--index-location=s3://lake/first"
@@ -60,6 +60,15 @@ def test_it_is_kept_and_released_without_a_commit(own_service):
     advice = lake.lakepin("keep", NAME, "paper", "--release", check=False).stderr
     assert "use an engine" in advice and "two tags of your own" in advice
     assert table.refresh().metadata_location == metadata
+
+
+def test_a_released_name_does_not_block_the_drop(own_service):
+    _, lake, table = begin(own_service)
+    kept_tag(lake, table, "paper")
+    lake.lakepin("keep", NAME, "paper", "--release")
+    dropped = lake.lakepin("index", "drop", NAME, check=False)
+    with known_bug("B440", "the kept snapshots paper"):
+        assert dropped.returncode == 0, dropped.stderr
 
 
 def test_a_node_gives_it_the_new_words_as_soon_as_it_is_kept_anew(own_service):
