@@ -6,6 +6,9 @@ from xml.etree import ElementTree
 
 from harness.outside import SKIPS_FAIL
 
+# These lines may be all that is kept of a run.
+CAUSE_CHARACTERS = 1500
+
 
 def failures_in(report):
     for case in ElementTree.parse(report).iter("testcase"):
@@ -14,7 +17,7 @@ def failures_in(report):
             if outcome.tag in ("failure", "error") or (is_skip and SKIPS_FAIL):
                 cause = outcome.get("message", outcome.get("type", "")).partition("\n")[0]
                 name = f"{case.get('file', case.get('classname'))}::{case.get('name')}"
-                yield f"{name} - {cause[:160]}"
+                yield f"{name} - {cause[:CAUSE_CHARACTERS]}"
 
 
 def main(folder):

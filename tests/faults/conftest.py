@@ -11,4 +11,5 @@ def rig(request, tmp_path):
         with Rig(tmp_path) as rig:
             yield rig
             rig.note_crashes()
-        assert check(tmp_path).examples == {}
+        report = check(tmp_path)
+        assert not report.examples, str(report)

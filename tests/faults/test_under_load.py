@@ -11,9 +11,9 @@ import requests
 from harness import eventually
 from history import faults
 from history.catalog import TABLE
-from history.check import RECALL_SAMPLE
 from history.clients import Client
 from history.queries import SHARES, WITH_EXAMPLES, Queries
+from history.recall import RECALL_SAMPLE
 
 pytestmark = pytest.mark.own_cores
 

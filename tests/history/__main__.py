@@ -41,7 +41,7 @@ def summary(folder, report):
     return {
         "faults by kind": dict(sorted(victims.items())),
         "table changes": Counter(event["kind"] for event in events if event["event"] == "change"),
-        "recall": {kind: round(recall, 4) for kind, recall in sorted(report.recalls().items())},
+        "recall": {kind: round(it.mean(), 4) for kind, it in sorted(report.recalls.items())},
         "outcomes": dict(report.outcomes.most_common()),
         "answers by kind": dict(report.kinds.most_common()),
         "answers by way": dict(report.ways.most_common()),

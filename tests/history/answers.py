@@ -2,6 +2,7 @@
 
 from collections import Counter
 from contextlib import suppress
+from fractions import Fraction
 
 import numpy as np
 
@@ -59,10 +60,11 @@ def check_ranking(scan, field_ids, exchange, keys, scores):
     require(not np.isnan(keys[found]).any(), EXACT, "a hit does not match")
     check_totals(scan, request, answer, ~np.isnan(keys))
     check_scores(request, answer["hits"], found, scores)
-    keys[earlier] = np.nan
+    remaining = keys.copy()
+    remaining[earlier] = np.nan
     limit = request.get("limit", 10)
     groups = scan.column(request["distinct_by"]) if "distinct_by" in request else None
-    best = first(keys, limit + 1, groups)
+    best = first(remaining, limit + 1, groups)
     best, more = best[:limit], len(best) > limit
     if groups is not None:
         require(len(set(groups[found])) == len(found), EXACT, "a group repeats")
@@ -76,9 +78,18 @@ def check_ranking(scan, field_ids, exchange, keys, scores):
     if "vector" not in request:
         require(found == best, EXACT, "other hits, or another order")
         return None
-    recall = float(np.mean(keys[found] <= keys[best[-1]] + ROUNDING)) if best else None
-    require(recall in (1, None) or not request.get("exact"), EXACT, "a nearer row is missing")
-    return None if answer["skipped"] else recall
+    missed = missed_by(earlier + found, keys, groups)
+    require(not (missed and request.get("exact")), EXACT, "a nearer row is missing")
+    if answer["skipped"] or not found:
+        return None
+    # A row that is still missing has counted against the page on which it was due.
+    return 1 - Fraction(max(missed - missed_by(earlier, keys, groups), 0), len(found))
+
+
+def missed_by(rows, keys, groups):
+    """How many of as many best rows are not among `rows`, ties apart."""
+    best = first(keys, len(rows), groups) if rows else []
+    return int((keys[rows] > keys[best[-1]] + ROUNDING).sum()) if best else 0
 
 
 def rows_of(scan, field_ids, request, hits):

@@ -24,15 +24,14 @@ from .answers import (
 )
 from .choices import STATUSES, UNPINNED_WORK_ENDED, Choices
 from .owed import WORTH_A_RETRY, Owed
+from .recall import PROMISED_HITS, Recall
 from .record import Timeline, read
 from .rig import SPAWN
 from .scan import Archive
 from .uncommitted import ChoicesWithoutCommits
 from .writer import KEPT
 
-LEAST_RECALL, EXAMPLES_KEPT = 0.95, 3
-# Recall is a mean. A kind with fewer answers than this is judged as if the rest were perfect.
-RECALL_SAMPLE = 20
+EXAMPLES_KEPT, EXAMPLE_CHARACTERS = 3, 600
 # Of the queries that are owed an answer. Fewer than the sample are judged as if the rest got one.
 MOST_REFUSED, OWED_SAMPLE = 0.01, 300
 # Of all requests. A refusal breaks few promises, so a record of little else would prove nothing.
@@ -47,8 +46,7 @@ class Report:
     kinds: Counter = field(default_factory=Counter)
     ways: Counter = field(default_factory=Counter)
     examples: dict = field(default_factory=dict)
-    recall_sums: Counter = field(default_factory=Counter)
-    recall_counts: Counter = field(default_factory=Counter)
+    recalls: defaultdict = field(default_factory=lambda: defaultdict(Recall))
     # The pairs of node and snapshot that were answered after the faults had ended.
     resumed: set = field(default_factory=set)
     snapshots: set = field(default_factory=set)
@@ -66,23 +64,23 @@ class Report:
         known = [f"{LASTS}: {UNPINNED_WORK_ENDED}"]
         return {name: examples for name, examples in self.examples.items() if name not in known}
 
+    def __str__(self):
+        """One line that names every violation, and then gives an example of each."""
+        names = [f"{name} ({count} times)" for name, count in self.violations.items()]
+        examples = [brief(examples[0]) for examples in self.examples.values()]
+        return "; ".join(names + examples)
+
     def add(self, other):
-        for name in ["outcomes", "violations", "examples", "recall_sums", "recall_counts"]:
+        for name in ["outcomes", "violations", "examples"]:
             getattr(self, name).update(getattr(other, name))
+        for kind, recall in other.recalls.items():
+            self.recalls[kind].add(recall)
         self.owed += other.owed
         self.kinds += other.kinds
         self.ways += other.ways
         self.resumed |= other.resumed
         self.snapshots |= other.snapshots
         self.oldest_seconds = max(self.oldest_seconds, other.oldest_seconds)
-
-    def recalls(self):
-        return {kind: self.recall_sums[kind] / count for kind, count in self.recall_counts.items()}
-
-    def misses_too_much(self, kind):
-        count = self.recall_counts[kind]
-        padding = max(RECALL_SAMPLE - count, 0)
-        return (self.recall_sums[kind] + padding) / (count + padding) < LEAST_RECALL
 
     def answered_share(self):
         """A batch counts by its queries."""
@@ -143,17 +141,22 @@ class Checker:
         report.oldest_seconds = max(report.oldest_seconds, self.choices.check(exchange))
         scan, field_ids = self.archive.scan(named["id"]), self.timeline.schemas[named["schema_id"]]
         if (recall := check_answer(scan, field_ids, exchange)) is not None:
-            report.recall_sums[exchange["kind"]] += recall
-            report.recall_counts[exchange["kind"]] += 1
-            if "directory of cells" in self.ways(exchange):
-                report.recall_sums[f"{exchange['kind']}, by the directory"] += recall
-                report.recall_counts[f"{exchange['kind']}, by the directory"] += 1
+            for kind in self.kinds_of_recall(exchange):
+                report.recalls[kind].note(recall, exchange)
         report.snapshots.add(named["id"])
         report.kinds[exchange["kind"]] += 1
         report.ways.update(self.ways(exchange))
         if exchange["sent"] > self.calm_at:
             report.resumed.add((exchange["node"], named["id"]))
         return "partial answer" if exchange["answer"]["skipped"] else "whole answer"
+
+    def kinds_of_recall(self, exchange):
+        """Short pages weigh little in their own kind, so they are also judged together."""
+        yield exchange["kind"]
+        if "directory of cells" in self.ways(exchange):
+            yield f"{exchange['kind']}, by the directory"
+        if len(exchange["answer"]["hits"]) < PROMISED_HITS:
+            yield "short pages"
 
     def ways(self, exchange):
         """What an answer has put to the test, beside its kind."""
@@ -223,9 +226,9 @@ class Checker:
     def conclude(self, report):
         """Adds what only the whole record can show."""
         failed = [
-            (Violation(EXACT, f"the recall of `{kind}` is too low"), recall)
-            for kind, recall in report.recalls().items()
-            if report.misses_too_much(kind)
+            (Violation(EXACT, f"the recall of `{kind}` is too low"), str(recall))
+            for kind, recall in report.recalls.items()
+            if recall.is_too_low()
         ]
         failed += [
             (Violation(RESUMES, "a process crashed"), event) for event in self.events["crash"]
@@ -246,6 +249,22 @@ class Checker:
         for violation, example in failed:
             report.note(violation, example)
         return report
+
+
+def brief(example):
+    """An exchange by its outcome and its request, with the parts that say little left out."""
+    if isinstance(example, dict) and "request" in example:
+        answer, request = example["answer"], example["request"]
+        if isinstance(answer, dict):
+            answer = {name: answer[name] for name in answer.keys() & {"error", "skipped", "count"}}
+        if "values" in request.get("vector", {}):
+            request = request | {"vector": request["vector"] | {"values": "…"}}
+        example = {name: example.get(name) for name in ["kind", "node", "status"]} | {
+            "seconds": round(example["done"] - example["sent"], 2),
+            "request": request | dict.fromkeys(request.keys() & {"cursor", "queries"}, "…"),
+            "answer": answer,
+        }
+    return str(example)[:EXAMPLE_CHARACTERS]
 
 
 def addresses(answer):

@@ -16,7 +16,7 @@ def test_a_run_through_long_faults_and_clean_up_keeps_every_promise(tmp_path):
     expiry = {"retained_seconds": 0}
     record(tmp_path, Settings(seed=3, seconds=275, queries=4400, faults=20, **planner, **expiry))
     report = check(tmp_path, processes=4)
-    assert report.unknown() == {}
+    assert not report.unknown(), str(report)
     assert {"page after a compaction and its expiry", "in a batch"} <= report.ways.keys()
     faults = [it for it in read(tmp_path / "events.zst") if it["event"] == "fault"]
     assert sum(it["end"] - it["start"] >= LONG_SECONDS for it in faults) == 2

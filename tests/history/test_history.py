@@ -1,6 +1,7 @@
 """A short run keeps every promise, and the checker catches each bug planted in its record."""
 
 import copy
+import re
 
 import pytest
 
@@ -16,11 +17,12 @@ from history.answers import (
     RESUMES,
     SNAPSHOT,
     WHOLE,
+    first,
+    ranking,
 )
 from history.check import (
     MOST_REFUSED,
     OWED_SAMPLE,
-    RECALL_SAMPLE,
     TOO_FEW_ANSWERS,
     Checker,
     check,
@@ -28,9 +30,11 @@ from history.check import (
 )
 from history.choices import NAMED_WORK_ENDED, PIN_SECONDS, Choices
 from history.owed import RECOVERY_SECONDS
-from history.queries import as_of
+from history.queries import as_of, next_page
+from history.recall import RECALL_SAMPLE
 from history.rig import FULL_HOLD_SECONDS
 from history.run import Settings, record
+from history.writer import DIMENSIONS
 
 pytestmark = pytest.mark.own_cores(8)
 
@@ -54,7 +58,8 @@ def exchanges(folder):
 def test_a_short_run_keeps_every_promise(checker, exchanges):
     assert len(exchanges) >= Settings.queries and len(checker.events["fault"]) == Settings.faults
     report = checker.conclude(checker.exchanges(exchanges))
-    assert report.unknown() == {} and report.ways["kept name"]
+    assert not report.unknown(), str(report)
+    assert report.ways["kept name"]
 
 
 @pytest.mark.own_cores(12)
@@ -62,7 +67,7 @@ def test_a_large_table_keeps_them_through_the_directories_and_quick_expiry(tmp_p
     expiry = {"hold_seconds": FULL_HOLD_SECONDS, "retained_seconds": 0}
     record(tmp_path, Settings(seed=2, seconds=60, queries=2400, rows=160_000, **expiry))
     report = check(tmp_path, processes=4)
-    assert report.unknown() == {}
+    assert not report.unknown(), str(report)
     ways = {"directory of cells", "BM25 in runs", "page after a compaction and its expiry"}
     assert report.ways.keys() >= ways | {"in a batch", "max_distance", "as_of"}
     assert report.kinds.keys() >= {"several examples", "export", "repeat"}
@@ -439,13 +444,76 @@ def test_a_batch_may_begin_on_an_expired_snapshot_only_after_its_hold_and_under_
     assert choices.began_after_its_hold(batch) == is_excused
 
 
-@pytest.mark.parametrize("answers", [RECALL_SAMPLE // 2, RECALL_SAMPLE])
-def test_low_recall_in_one_kind_is_caught(checker, exchanges, answers):
-    plot = Plot(checker, exchanges, "far")
-    plot.exchange["kind"], plot.request["limit"] = "rare", 9
-    del plot.hits[0]
-    report = checker.conclude(checker.exchanges(exchanges + [plot.exchange] * answers))
-    assert list(report.unknown()) == [f"{EXACT}: the recall of `rare` is too low"]
+def pages_with(checker, ranks_of_pages):
+    """The pages of a search of the first snapshot that has found the rows of these true ranks."""
+    snapshot, vector = next(iter(checker.timeline.snapshots.values())), {"values": [1] * DIMENSIONS}
+    scan = checker.archive.scan(snapshot["id"])
+    keys, _ = ranking(scan, {"vector": vector})
+    addresses = [(file, at) for file, span in scan.spans.items() for at in range(len(span))]
+    hits = [
+        {"file": addresses[row][0], "position": addresses[row][1], "score": keys[row], "row": {}}
+        for row in first(keys, 200)
+    ]
+    request = {"vector": vector, "select": [], "snapshot": {"exact": snapshot["id"]}}
+    page = {"kind": "rare", "request": request}
+    for ranks in ranks_of_pages:
+        answer = {"snapshot": snapshot, "hits": [hits[rank] for rank in ranks], "skipped": []}
+        exchange = page | {"node": 0, "sent": snapshot["at"], "done": snapshot["at"], "status": 200}
+        exchange["request"] = page["request"] | {"limit": len(ranks)}
+        exchange["answer"] = answer | {"next_cursor": "more"}
+        yield exchange
+        page = next_page(exchange)
+
+
+def low_recalls(checker, exchanges):
+    report = checker.exchanges(exchanges)
+    assert not report.violations, str(report)
+    named = (re.search("the recall of `(.*)`", it) for it in checker.conclude(report).violations)
+    return {it[1]: report.examples[it.string][0] for it in named if it}
+
+
+@pytest.mark.parametrize("answers", [RECALL_SAMPLE // 2 + 1, RECALL_SAMPLE])
+def test_low_recall_in_one_kind_is_caught_and_described(checker, answers):
+    [page] = pages_with(checker, [range(1, 11)])
+    [(kind, words)] = low_recalls(checker, [page] * answers).items()
+    assert kind == "rare"
+    assert words.startswith(
+        f"0.9000 of {10 * answers} hits, and the worst pages had 9 of 10 after 0"
+    )
+
+
+def test_later_pages_that_each_miss_another_row_are_caught(checker):
+    pages = pages_with(checker, [range(11 * page, 11 * page + 10) for page in range(16)])
+    assert list(low_recalls(checker, pages)) == ["later page of vectors"]
+
+
+def test_short_pages_that_miss_are_caught_among_many_right_ones(checker):
+    [wrong], [right] = pages_with(checker, [[1]]), pages_with(checker, [range(10)])
+    assert list(low_recalls(checker, [wrong] * 11 + [right] * 220)) == ["short pages"]
+
+
+@pytest.mark.parametrize("limit", [1, 3, 10])
+def test_one_missed_row_is_no_low_recall_however_it_is_paged(checker, limit):
+    """H400: it counted again on each later page, and as ten hits on a page of one."""
+    ranks = [range(1 + page * limit, 1 + (page + 1) * limit) for page in range(15)]
+    pages = list(pages_with(checker, ranks))
+    assert low_recalls(checker, pages) == {}
+    recalls = checker.exchanges(pages).recalls
+    assert (recalls["rare"].missed, recalls["later page of vectors"].missed) == (1, 0)
+
+
+def test_a_recall_of_just_the_promise_is_enough(checker):
+    """H400: as floats, these pages added up to less."""
+    [wrong], [right] = pages_with(checker, [range(1, 11)]), pages_with(checker, [range(10)])
+    assert low_recalls(checker, [right] * 10 + [wrong] * 10) == {}
+
+
+def test_a_report_says_in_one_line_what_was_asked(checker, exchanges):
+    plot = Plot(checker, exchanges, "filter")
+    plot.hits.reverse()
+    line = str(checker.exchanges([plot.exchange]))
+    assert line.startswith(f"{EXACT}: other hits, or another order (1 times); ")
+    assert plot.request["filter"] in line and "\n" not in line
 
 
 @pytest.mark.parametrize(("has_excuse", "at_least"), [(False, False), (False, True), (True, False)])

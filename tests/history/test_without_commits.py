@@ -14,7 +14,8 @@ DEFAULT_MODE = {"commits": 0, "hold_seconds": FULL_HOLD_SECONDS, "retained_secon
 
 def checked(folder):
     report = check(folder, processes=4)
-    assert report.examples == {} and report.ways["kept name"]
+    assert not report.examples, str(report)
+    assert report.ways["kept name"]
     assert {state["by"] for state in read(folder / "catalog.zst")} == {"writer"}
     return report
 
