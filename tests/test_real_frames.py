@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import Oracle, outside_data, vectors
+from harness.clips import AllClips
 from harness.recall import Ask, ExactSearch, unit
 
 QUERIES_A_KIND = 60
@@ -118,6 +119,23 @@ def test_recall_of_each_kind_is_at_least_95_percent(
     worst = min(recalls, key=recalls.get)
     report_figure(f"lowest recall on real frames under {metric}: {recalls[worst]:.3f}, {worst}")
     assert {kind: recall.round(3) for kind, recall in recalls.items() if recall < 0.95} == {}
+
+
+@pytest.mark.parametrize("metric", METRICS)
+def test_recall_of_clips_by_example_is_at_least_95_percent(
+    service, table, frames, metric, report_figure
+):
+    oracle = Oracle(frames.labels().append_column(metric, vectors(frames.values)), key="id")
+    rng, recalls = np.random.default_rng(3), []
+    for length in [4, 30, 100] * 6:
+        first = rng.choice(np.flatnonzero(frames.clip[:-length] == frames.clip[length:]))
+        like = {"column": metric, "like": f"id BETWEEN {first} AND {first + length - 1}"}
+        request = {"clips": {"by": ["clip"], "order": "id"}, "vector": like}
+        request |= rng.choice([{}, {"filter": "reviewed"}, {"text": {"query": "slipped"}}])
+        hits = service.search(table, **request)["hits"]
+        recalls.append(AllClips(oracle, request, metric).recall(hits))
+    report_figure(f"recall of clips on real frames under {metric}: {np.mean(recalls):.3f}")
+    assert np.mean(recalls) >= 0.95, recalls
 
 
 @pytest.mark.parametrize(

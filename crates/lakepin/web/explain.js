@@ -13,6 +13,9 @@ const STAGES = {
   test: "Test the candidates",
   rank: "Rank",
   tally: "Count the matches",
+  list: "List the rows of groups",
+  locate: "Locate rows",
+  align: "Compare with the example",
   rows: "Fetch rows",
 };
 

@@ -29,7 +29,7 @@ export function showFacets(result, change, replace) {
   };
   const { table } = result;
   // Clips cannot be counted by value.
-  const countable = result.query.steps ? [] : table.index.filter;
+  const countable = result.request.clips ? [] : table.index.filter;
   const columns = countable.filter((name) => !typeOf(table, name)?.startsWith("map<"));
   find("#facets").replaceChildren(...columns.toSorted((a, b) => isOpen(b) - isOpen(a)).map(panel));
 }

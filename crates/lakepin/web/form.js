@@ -2,7 +2,7 @@
 
 import { FIELDS, FLAGS, UNHELD } from "./address.js";
 import { element, find, time } from "./dom.js";
-import { ALL_TEXTS, NO_VECTOR, hasVector } from "./request.js";
+import { ALL_TEXTS, NO_VECTOR, hasClips, hasVector } from "./request.js";
 import { identifier, typeOf } from "./sql.js";
 import { typedBeforeSignIn } from "./token.js";
 
@@ -77,7 +77,7 @@ export function toForm(table, query) {
   for (const name of FIELDS) fields[name].value = query[name];
   for (const name of FLAGS) fields[name].checked = query[name];
   find("#further").open ||= Boolean(query.since || query.join);
-  find("#clips").open ||= Boolean(query.steps);
+  find("#clips").open ||= hasClips(query);
   offerOrders();
   for (const [box, text] of unsent) box.value = text;
   showUnsent();

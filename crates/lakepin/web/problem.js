@@ -19,7 +19,7 @@ const BOXES = [
   [/^since\.key/, "since_key", "Key of a row"],
   [/^since/, "since", "New since"],
   [/^clips\.by/, "clips_by", "One clip per"],
-  [/^clips\.order/, "clips_order", "Time of a step"],
+  [/^clips\.order/, "clips_order", "Time of a row"],
   [/^clips/, "steps", "Steps of a clip"],
   [/^join/, "join", "Join"],
   [/^snapshot/, "snapshot", "Snapshot"],

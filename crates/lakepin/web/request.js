@@ -26,6 +26,9 @@ export const examplesOf = ({ vector, like }) =>
 export const hasVector = ({ vector, prompt, image, like }) =>
   Boolean(vector || prompt || image) || like.length > 0;
 
+export const hasClips = ({ steps, within, clips_by, clips_order }) =>
+  Boolean(steps || within || clips_by || clips_order);
+
 /** The parts of a query without anything that its vector is made from. */
 export const NO_VECTOR = { prompt: "", image: "", vector: "", like: [], unlike: [] };
 
@@ -49,7 +52,7 @@ export function toRequest(table, query) {
     snapshot: snapshotChoice(table, query.snapshot),
     since: query.since && sincePart(table, query),
     join: query.join && joinPart(query.join),
-    clips: query.steps && clipsPart(query),
+    clips: hasClips(query) && clipsPart(query),
     side_snapshots: fromLink(query.sides),
     reading: readingOf(query),
     now: query.now,
@@ -101,7 +104,9 @@ function sincePart(table, { since, since_key }) {
 function clipsPart({ steps, within, clips_by, clips_order }) {
   const filters = steps.match(/(?:'[^']*'|"[^"]*"|[^;])+/g) ?? [];
   const trimmed = filters.map((step) => step.trim()).filter(Boolean);
-  return present({ by: listed(clips_by), order: clips_order, steps: trimmed, within });
+  if (!clips_by) throw mistake("clips.by: name the columns that a clip's rows share");
+  if (!clips_order) throw mistake("clips.order: name the column in which they follow each other");
+  return present({ by: listed(clips_by), order: clips_order, steps: steps && trimmed, within });
 }
 
 /** It is written as for `--join`. */

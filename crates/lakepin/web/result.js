@@ -38,7 +38,8 @@ export class Result {
   static async #of(table, query, signal) {
     const request = toRequest(table, query);
     const select = [...request.select, ...keyParts(table).map((part) => identifier(table, part))];
-    const first = { ...request, select, count: true, explain: true };
+    // An example finds only the best clips, which cannot be counted.
+    const first = { ...request, select, count: !(request.clips && request.vector), explain: true };
     const [sent, answer] = await searchOn(query.on, table, first, signal).catch(async (error) => {
       throw await blamed(error, table, query, signal);
     });
@@ -159,8 +160,9 @@ export class Result {
     Object.assign(this, { hits: [...this.hits, ...hits], next_cursor, truncated });
   }
 
-  /** How many hits there are in all. */
+  /** How many hits there are in all, if they were counted. */
   get total() {
+    if (this.count === undefined && !this.next_cursor) return this.hits.length;
     return this.request.distinct_by ? this.groups : this.count;
   }
 
@@ -168,7 +170,7 @@ export class Result {
   get reachable() {
     const { vector } = this.request;
     const ends = vector && vector.max_distance === undefined;
-    return ends ? Math.min(this.total, RANKED_HITS) : this.total;
+    return ends ? Math.min(this.total ?? RANKED_HITS, RANKED_HITS) : this.total;
   }
 }
 

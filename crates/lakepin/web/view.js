@@ -127,7 +127,7 @@ function showKeep() {
 }
 
 function showSummary({ query, count, groups, snapshot, since, sides, hits, model, left_out }) {
-  const rows = counted(count, query.steps ? "clip" : "matching row");
+  const rows = count === undefined ? "The most similar clips" : counted(count, query.steps ? "clip" : "matching row");
   const amount = query.distinct_by
     ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
     : [element("b", {}, rows)];
@@ -156,7 +156,8 @@ function whyNothing(table, query) {
 }
 
 function showProgress({ table, query, hits, total, next_cursor, truncated }) {
-  const some = `Showing ${number(hits.length)} of ${counted(total, "hit")}.`;
+  const part = total === undefined ? "" : `${number(hits.length)} of `;
+  const some = `Showing ${part}${counted(total ?? hits.length, "hit")}.`;
   const cut = `${some} The ranking ends here. To reach the others, narrow it or limit the distance.`;
   const few = [`Nothing matches.${whyNothing(table, query)}`, "That is the only hit."][hits.length];
   const all = few ?? `That is all ${counted(hits.length, "hit")}.`;

@@ -68,5 +68,7 @@ pub const STALENESS: std::time::Duration = std::time::Duration::from_secs(24 * 3
 pub const DEFAULT_STALENESS_MS: u64 = 60_000;
 /// The steps of a clip.
 pub const CLIP_STEPS: std::ops::RangeInclusive<usize> = 2..=4;
-/// The rows of a clip's rarest step, and those of any other step that are held at a time.
-pub const STEP_ROWS: usize = 2_000_000;
+/// The rows of a clip that serves as an example.
+pub const CLIP_EXAMPLE_ROWS: std::ops::RangeInclusive<usize> = 2..=256;
+/// The rows that a search for clips lists at a time, such as those of its rarest step or of one group.
+pub const CLIP_ROWS: usize = 2_000_000;

@@ -1,10 +1,10 @@
 //! What nodes ask of each other. Each [`Call`] names the type of its reply. One that `may_decline` is
 //! declined by a node that is cold for it, since the caller has other nodes to ask.
 
+pub mod clips;
 mod counting;
 pub mod mining;
 mod ranking;
-pub mod steps;
 
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use lakepin_segment::vector::{Approximate, CellId, Request, ScanRound, Sweep};
 use lakepin_version::{Root, WantedSnapshot};
 use serde::{Deserialize, Serialize};
 
+use clips::ClipTask;
 pub use counting::{Counting, Facet, Tally};
 use mining::MineTask;
 pub use ranking::{GroupChoice, Order, Place, RankedRow, SortKey, Window};
@@ -186,23 +187,25 @@ impl Step {
 
     /// The part of it that concerns `segments`.
     pub fn for_segments(self: &Arc<Self>, segments: &[u32]) -> Arc<Self> {
-        if let (SegmentTask::Tally(counting), Some(among)) = (&self.task, &self.matching.among) {
-            let (matching, task) =
-                (self.matching.among(among, segments), SegmentTask::Tally(counting.clone()));
+        if let (SegmentTask::Tally(_) | SegmentTask::Clips(_), Some(among)) =
+            (&self.task, &self.matching.among)
+        {
+            let (matching, task) = (self.matching.among(among, segments), self.task.clone());
             return Arc::new(Self { matching, task, ..**self });
         }
         let SegmentTask::Nearest {
             field,
             ref request,
             round: ref whole @ (ScanRound::Scan { .. } | ScanRound::Look { .. }),
-            distinct_by,
+            ref distinct_by,
             if_warm,
             ref ahead,
         } = self.task
         else {
             return self.clone();
         };
-        let (request, round) = (request.clone(), whole.for_segments(segments));
+        let (request, distinct_by) = (request.clone(), distinct_by.clone());
+        let round = whole.for_segments(segments);
         let sorted = segments.iter().take_while(|_| !ahead.is_empty()).sorted_unstable();
         let ahead = sorted.flat_map(|it| CellId::of_segment(ahead, *it)).copied().collect();
         let task = SegmentTask::Nearest { field, request, round, distinct_by, if_warm, ahead };
@@ -226,7 +229,8 @@ pub enum SegmentTask {
         field: i32,
         request: Request,
         round: ScanRound,
-        distinct_by: Option<i32>,
+        /// The columns whose values together make a group, if only each group's best row counts.
+        distinct_by: Vec<i32>,
         if_warm: bool,
         ahead: Vec<CellId>,
     },
@@ -238,8 +242,8 @@ pub enum SegmentTask {
     First { order: Order, window: Window, if_warm: bool },
     /// Each matching row, with its group.
     Test { distinct_by: Option<i32> },
-    /// The [`StepRows`](steps::StepRows), unless they are more than the limit.
-    Step(Arc<steps::StepSearch>),
+    /// What that task says.
+    Clips(ClipTask),
     /// A [`Tally`] of the matching rows.
     Tally(Counting),
     /// The [`SelectedKeys`] of the matching rows.
@@ -268,9 +272,9 @@ impl SegmentTask {
             }
             Self::Prefetch { .. } | Self::Statistics { .. } | Self::Extents(_) => true,
             Self::Nearest { request, round, distinct_by, .. } => {
-                request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
+                request.limit <= LIGHT_DEPTH && distinct_by.is_empty() && round.is_short()
             }
-            Self::Within { .. } | Self::Mine(_) | Self::Step(_) | Self::Select(_) => false,
+            Self::Within { .. } | Self::Mine(_) | Self::Clips(_) | Self::Select(_) => false,
             Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
@@ -314,7 +318,9 @@ impl SegmentTask {
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",
             Self::Mine(_) => "mine",
-            Self::Step(_) => "step",
+            Self::Clips(ClipTask::List(_)) => "list",
+            Self::Clips(ClipTask::Addresses) => "locate",
+            Self::Clips(ClipTask::Gaps { .. }) => "align",
             Self::Test { .. } => "test",
             Self::Tally(_) => "tally",
             Self::Select(_) => "subquery",

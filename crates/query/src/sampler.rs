@@ -59,6 +59,7 @@ impl RecallSampler {
             && !request.has_max_distance()
             && request.rank.is_none()
             && request.since.is_none()
+            && request.clips.is_none()
             && request.cursor.is_none()
             && answer.skipped.is_empty()
             && answer.side_snapshots.is_empty()

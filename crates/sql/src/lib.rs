@@ -42,7 +42,7 @@ pub use aggregate::aggregate;
 use binder::{Binder, Purpose};
 pub use context::{BoundSubquery, Context, Now, Subquery, SubqueryResult};
 use long_lists::LongLists;
-pub use reach::reach;
+pub use reach::{check_has_distances, reach};
 pub use size::parsing_bytes;
 pub use subquery::tables_of_subqueries;
 

@@ -41,6 +41,11 @@ pub fn reach(text: &str, column: &Type) -> Result<ValueReach, FilterError> {
     })
 }
 
+/// Refuses a `column` that holds neither numbers nor times.
+pub fn check_has_distances(column: &Type) -> Result<(), FilterError> {
+    reach("0", column).or_else(|_| reach("0s", column)).map(drop)
+}
+
 /// The whole part of a number times ten to the `scale`. It goes by the `text` unless that has an exponent.
 fn digits(text: &str, number: f64, scale: u32) -> Option<ValueReach> {
     let text = if text.contains(['e', 'E']) { number.to_string() } else { text.trim().to_owned() };

@@ -5,7 +5,7 @@ import json
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
-from typing import Any, Literal, Protocol, TypedDict, cast
+from typing import Any, Literal, NotRequired, Protocol, TypedDict, cast
 
 from .errors import BadRequest
 from .keys import Frame, examples_in, is_frame, plain
@@ -27,12 +27,15 @@ class Sample(TypedDict):
 
 
 class Clips(TypedDict):
-    """Each group's first rows that meet the `steps` in turn, by rising `order`."""
+    """Each group's first rows that meet the `steps` in turn, by rising `order`.
+
+    Without steps, each group's run of rows that is most like those that `like` picks.
+    """
 
     by: str | Sequence[str]
     order: str
-    steps: Sequence[str]
-    within: str | float | timedelta
+    steps: NotRequired[Sequence[str]]
+    within: NotRequired[str | float | timedelta]
     """How far the last step may lie after the first."""
 
 

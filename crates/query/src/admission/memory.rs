@@ -88,7 +88,7 @@ pub enum Use {
     Subquery,
     /// The sort keys of the rows that may come first.
     Order,
-    /// The rows of the steps of `clips`.
+    /// The rows that a search for `clips` lists and compares.
     Clips,
     /// Replies of nodes, until they are sent, and until the last of their round has come.
     Replies,
@@ -184,7 +184,7 @@ impl Use {
                 ("facets and groups", "narrow the filter, or ask for fewer in one query")
             }
             Self::Subquery => ("a subquery's keys", "narrow its WHERE condition"),
-            Self::Clips => ("the rows of the steps", "narrow the steps or the filter"),
+            Self::Clips => ("the rows of clips", "narrow the filter or any steps"),
             Self::Order => ("sort keys", "lower `limit`, or order by a shorter column"),
             Self::Replies => ("results from other nodes", "ask for less"),
             Self::Json => ("JSON", "lower `limit`, or ask for Arrow"),

@@ -180,32 +180,70 @@ impl ClipSearch {
     fn check_pairs(&self, search: &SearchRequest) -> Result<(), QueryError> {
         let SearchRequest { vector, order_by, sample, distinct_by, since, .. } = search;
         let has_facets = search.facets.iter().flatten().next().is_some();
+        match vector {
+            Some(vector) => self.check_example(search, vector)?,
+            None => check([
+                (
+                    !CLIP_STEPS.contains(&self.steps.len()),
+                    "clips",
+                    "give two to four `steps`, or else an example in `vector.like`",
+                ),
+                (
+                    self.within.is_none(),
+                    "clips",
+                    "say `within` how long the last step follows the first",
+                ),
+            ])?,
+        }
         check([
-            (
-                vector.is_some(),
-                "clips",
-                "they cannot be searched by an example or a `vector`: give `steps` alone",
-            ),
-            (!CLIP_STEPS.contains(&self.steps.len()), "clips", "give two to four `steps`"),
-            (
-                self.within.is_none(),
-                "clips",
-                "say `within` how long the last step follows the first",
-            ),
             (
                 order_by.is_some() || sample.is_some() || distinct_by.is_some(),
                 "clips",
-                "each group gives one, in the order of `by`: leave out `order_by`, `sample` and `distinct_by`",
+                "each group gives one, by its score or else in the order of `by`: leave out `order_by`, `sample` and `distinct_by`",
             ),
             (
                 has_facets || search.has_aggregates(),
                 "clips",
-                "only `count` counts them: leave out `facets`, `group_by` and `aggregates`",
+                "only `count` counts them, and only with `steps`: leave out `facets`, `group_by` and `aggregates`",
             ),
             (
                 since.is_some(),
                 "clips",
                 "`since` tells which rows are new, but a new clip may have old rows",
+            ),
+        ])
+    }
+
+    fn check_example(
+        &self,
+        search: &SearchRequest,
+        vector: &VectorSearch,
+    ) -> Result<(), QueryError> {
+        check([
+            (
+                !self.steps.is_empty() || self.within.is_some(),
+                "clips",
+                "they are found either by `steps` and `within`, or by an example in `vector.like`",
+            ),
+            (
+                vector.like.len() != 1,
+                "clips",
+                "their example is a run of rows: give `vector.like` one filter that picks them",
+            ),
+            (
+                !vector.unlike.is_empty() || vector.combine.is_some(),
+                "clips",
+                "each row is compared with its own row of the example: leave out `unlike` and `combine`",
+            ),
+            (
+                search.rank.is_some(),
+                "clips",
+                "the words only restrict their first rows: leave out `rank`",
+            ),
+            (
+                search.count || vector.max_distance.is_some(),
+                "clips",
+                "an example finds only the best ones: leave out `count` and `max_distance`",
             ),
         ])
     }

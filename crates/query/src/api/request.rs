@@ -108,7 +108,7 @@ pub struct SearchRequest {
     /// Ranks the matches in a fair order that the seed fixes, for a query without a vector or `order_by`.
     #[serde(default, deserialize_with = "fields::sample", skip_serializing_if = "Option::is_none")]
     pub sample: Option<Sample>,
-    /// Finds sequences of rows. The filter and the text then restrict all their rows.
+    /// Finds runs of rows. The filter and the text restrict all rows of `steps`, or else a clip's first row.
     #[serde(default, deserialize_with = "fields::clips", skip_serializing_if = "Option::is_none")]
     pub clips: Option<ClipSearch>,
     /// How to combine the vector and text rankings.
@@ -198,7 +198,8 @@ pub struct Sample {
     pub key: Vec<String>,
 }
 
-/// Each group's first run of rows that meet the `steps` in turn. The hits are those clips' first rows.
+/// Each group's first run of rows that meet the `steps` in turn, or else its run that is most like the 2 to 256
+/// rows that `vector.like` picks. The hits are those clips' first rows.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ClipSearch {
@@ -208,7 +209,7 @@ pub struct ClipSearch {
     /// A filter column of numbers or times, such as `captured_at`.
     pub order: String,
     /// Two to four filters, which match rows of one group in strictly rising `order`.
-    #[serde(default, deserialize_with = "fields::filters")]
+    #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
     pub steps: Vec<String>,
     /// How far the last step may lie after the first: a length of time such as `3s`, or a number.
     #[serde(default, deserialize_with = "text_or_number", skip_serializing_if = "Option::is_none")]

@@ -36,6 +36,23 @@ pub struct Aim {
 }
 
 impl Aim {
+    /// An approximate search for these `values`, which lie within this `gap` of the rows that they were made of.
+    pub fn at(column: VectorColumn, values: Vec<f32>, gap: f64) -> Self {
+        Self {
+            session: fastrand::u64(..),
+            column,
+            query: Approximate { values, error: 0.0 },
+            alternatives: None,
+            from_examples: Some(gap),
+            examples: Vec::new(),
+            lone_example: None,
+            background: None,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+            among: None,
+        }
+    }
+
     /// The query vector itself. `rows` must hold the lone example, if there is one.
     pub fn true_vector(&self, rows: &FetchedRows) -> Result<Vec<f32>> {
         match &self.lone_example {

@@ -36,7 +36,7 @@ pub async fn candidates(
     loop {
         let searches = open.iter().map(|one| {
             let matching = plan.ranked_by_vector().for_aim(Some(one));
-            cells.candidates(one, matching, each, distinct_by).boxed()
+            cells.candidates(one, matching, each, distinct_by.as_slice()).boxed()
         });
         let at_once = (ROWS_AT_ONCE / each.max(1)).clamp(1, MOST_SEARCHES);
         let mut searches = stream::iter(searches.collect_vec()).buffered(at_once);

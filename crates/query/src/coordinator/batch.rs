@@ -229,7 +229,9 @@ impl QueryBatch {
             let request =
                 request.as_ref().ok().filter(|it| is_short(it) && Instant::now() < time.end)?;
             let plan = Plan::new(request, &self.first.view, &context_of(request, None)).ok()?;
-            let (RankBy::Nearest(vector) | RankBy::Fusion(vector)) = plan.ranking else {
+            let (RankBy::Nearest(vector) | RankBy::Fusion(vector), None) =
+                (plan.ranking, plan.clips)
+            else {
                 return None;
             };
             let filters = vector.like.into_iter().chain(vector.unlike);

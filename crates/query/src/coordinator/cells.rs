@@ -72,7 +72,7 @@ impl CellSearcher<'_> {
         aim: &Aim,
         matching: Matching,
         depth: usize,
-        distinct_by: Option<i32>,
+        distinct_by: &[i32],
     ) -> Result<Vec<Candidate>> {
         let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
         let (query, metric) = (aim.query.clone(), column.metric);
@@ -87,7 +87,7 @@ impl CellSearcher<'_> {
         aim: &Aim,
         holders: &SearchParties,
         request: Request,
-        distinct_by: Option<i32>,
+        distinct_by: &[i32],
     ) -> Result<Vec<Candidate>> {
         let &SearchParties { field, ref matching, ref coverage } = holders;
         let mut search = Search::new(request, aim.background.clone(), coverage.clone());
@@ -100,7 +100,8 @@ impl CellSearcher<'_> {
                     true => segments,
                     false => &segments.or(&ahead.iter().map(|cell| cell.segment).collect()),
                 };
-                let (request, round) = (request(), round.clone());
+                let (request, round, distinct_by) =
+                    (request(), round.clone(), distinct_by.to_vec());
                 let task =
                     SegmentTask::Nearest { field, request, round, distinct_by, if_warm, ahead };
                 self.dispatch
@@ -121,7 +122,7 @@ impl CellSearcher<'_> {
                     return Ok(Vec::new());
                 };
                 let (filter, text) = (matching.filter.clone(), matching.text.clone());
-                let is_distinct = distinct_by.is_some();
+                let is_distinct = !distinct_by.is_empty();
                 let asked = CellSearch { filter, text, request: request(), is_distinct, inquiry };
                 self.list_cells(directory, &coverage.covered, asked.into()).await
             };

@@ -182,7 +182,7 @@ impl ExampleFinder<'_> {
             return Ok((like.swap_remove(0), 0.0));
         }
         let (metric, values) = (plan.column.metric, combined(plan.column.metric, &like, &unlike));
-        if !metric.can_rank(&values) || metric == Metric::Dot && values.iter().all(|v| *v == 0.0) {
+        if !metric.can_aim_at(&values) {
             let cause = "the examples cancel out, which leaves no direction to search in";
             return Err(bad("vector", cause).into());
         }
@@ -192,7 +192,7 @@ impl ExampleFinder<'_> {
 }
 
 /// The mean of `like`, moved away from the mean of `unlike` by the distance between the two.
-fn combined(metric: Metric, like: &[Vec<f32>], unlike: &[Vec<f32>]) -> Vec<f32> {
+pub fn combined(metric: Metric, like: &[Vec<f32>], unlike: &[Vec<f32>]) -> Vec<f32> {
     let like_weight = if unlike.is_empty() { 1.0 } else { 2.0 };
     let mut sum = vec![0.0; like[0].len()];
     for (vectors, weight) in [(like, like_weight), (unlike, -1.0)] {

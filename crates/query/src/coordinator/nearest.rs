@@ -166,7 +166,7 @@ impl NearestRanking<'_> {
             }
             None => {
                 let matching = self.plan.ranked_by_vector().for_aim(Some(aim));
-                self.cells.candidates(aim, matching, depth, distinct_by).await
+                self.cells.candidates(aim, matching, depth, distinct_by.as_slice()).await
             }
         }
     }

@@ -55,7 +55,13 @@ pub struct ClipPlan {
     pub order: i32,
     /// The type of `order`.
     pub kind: Type,
-    pub steps: Vec<Predicate>,
+    /// Without them, the plan's vector has the example.
+    pub steps: Option<ClipSteps>,
+}
+
+#[derive(Debug)]
+pub struct ClipSteps {
+    pub conditions: Vec<Predicate>,
     pub within: ValueReach,
 }
 
@@ -153,6 +159,12 @@ impl Plan {
             (None, None) => "take all live rows",
         };
         let ranking = match &self.ranking {
+            RankBy::Nearest(_) if self.clips.is_some() && self.exact => {
+                "align the example with every matching group, rerank by the table's vectors"
+            }
+            RankBy::Nearest(_) if self.clips.is_some() => {
+                "align the example with the nearest groups, rerank by the table's vectors"
+            }
             _ if self.clips.is_some() => "list the rarest step, and the others near it",
             RankBy::Nearest(_) if self.exact => {
                 "scan every matching row, rerank by the table's vectors all that may be hits"
@@ -314,19 +326,15 @@ impl<'a> Names<'a> {
         let order = self.scalar("clips.order", order)?;
         let kind =
             column_type(self.schema, order).ok_or_else(|| bad("clips.order", "it has no type"))?;
-        let within = lakepin_sql::reach(within.as_deref().unwrap_or_default(), &kind);
-        let within = within.map_err(|cause| bad("clips", cause))?;
+        lakepin_sql::check_has_distances(&kind).map_err(|cause| bad("clips.order", cause))?;
+        let Some(within) = within else { return Ok(ClipPlan { by, order, kind, steps: None }) };
+        let within = lakepin_sql::reach(within, &kind).map_err(|cause| bad("clips", cause))?;
         let step = |(index, sql): (usize, &String)| {
             lakepin_sql::predicate_at(sql, self.schema, &self.columns.filters, self.context)
                 .map_err(|cause| bad(&format!("clips.steps[{index}]"), cause))
         };
-        Ok(ClipPlan {
-            by,
-            order,
-            kind,
-            steps: steps.iter().enumerate().map(step).try_collect()?,
-            within,
-        })
+        let conditions = steps.iter().enumerate().map(step).try_collect()?;
+        Ok(ClipPlan { by, order, kind, steps: Some(ClipSteps { conditions, within }) })
     }
 
     fn sample(&self, Sample { seed, key }: &Sample) -> Result<Order> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use itertools::Itertools;
 use lakepin_blocks::{Patience, Reads};
 use lakepin_segment::{Address, RowSet};
@@ -13,19 +13,19 @@ use tokio::time::Instant;
 use super::aggregates::Aggregates;
 use super::aim::Aim;
 use super::cells::CellSearcher;
-use super::clips::ClipFinder;
+use super::clips::{ExampleClips, GroupLister, StepClips};
 use super::cursor::{Cursor, PagingProgress};
 use super::directory::DirectoryLookup;
 use super::dispatch::{Dispatch, DispatchRules};
 use super::examples::ExampleFinder;
-use super::facets::MatchCounter;
+use super::facets::{Counted, MatchCounter};
 use super::fusion::{FusedRanking, fusion_window};
 use super::join::Joins;
 use super::left_out::left_out;
 use super::nearest::NearestRanking;
 use super::ordered::ExactRanking;
 use super::page::{HitPage, Rest};
-use super::plan::{Plan, RankBy, context_of, is_short};
+use super::plan::{ClipPlan, Plan, RankBy, bad, context_of, is_short};
 use super::reading::reading_of;
 use super::rows::RowFetcher;
 use super::shared::GroupMember;
@@ -149,7 +149,7 @@ impl<'a> Query<'a> {
 
     pub async fn answer(self) -> Result<Answer> {
         let aim = match &self.plan.ranking {
-            RankBy::Nearest(vector) | RankBy::Fusion(vector) => {
+            RankBy::Nearest(vector) | RankBy::Fusion(vector) if self.plan.clips.is_none() => {
                 Some(Box::pin(self.examples().aim(vector)).await?)
             }
             _ => None,
@@ -157,8 +157,8 @@ impl<'a> Query<'a> {
         let mut clips = None;
         let found = async {
             match &aim {
-                _ if let Some(finder) = self.clip_finder() => {
-                    let (page, counted, bounds) = Box::pin(finder.answer()).await?;
+                _ if let Some(plan) = &self.plan.clips => {
+                    let ((page, bounds), counted) = Box::pin(self.clips(plan)).await?;
                     clips = Some(bounds);
                     Ok((page, counted))
                 }
@@ -274,6 +274,23 @@ impl<'a> Query<'a> {
         self.dispatch.of_readable_rows(page).await
     }
 
+    async fn clips(&self, clips: &ClipPlan) -> Result<((HitPage, ArrayRef), Counted)> {
+        let (Self { dispatch, plan, progress, .. }, fetcher) = (self, self.fetcher());
+        let lister = GroupLister { dispatch, directory: self.directory(), clips };
+        match (&clips.steps, &plan.ranking) {
+            (Some(steps), _) => {
+                let counts = self.request.count;
+                StepClips { lister, fetcher, plan, steps, progress, counts }.answer().await
+            }
+            (None, RankBy::Nearest(vector)) => {
+                let by_example =
+                    ExampleClips { lister, cells: self.cells(), fetcher, plan, vector, progress };
+                Ok((by_example.answer().await?, Counted::default()))
+            }
+            (None, _) => Err(bad("clips", "give `steps` or a `vector.like`").into()),
+        }
+    }
+
     pub fn fusion_window(&self) -> usize {
         fusion_window(self.request, &self.plan, self.progress)
     }
@@ -336,19 +353,6 @@ impl Query<'_> {
             window: self.fusion_window(),
             weights: self.request.weights.unwrap_or_default().both(),
         }
-    }
-
-    fn clip_finder(&self) -> Option<ClipFinder<'_>> {
-        let Self { plan, progress, request, .. } = self;
-        let (clips, counts) = (plan.clips.as_ref()?, request.count);
-        Some(ClipFinder {
-            exact: self.exact(),
-            fetcher: self.fetcher(),
-            plan,
-            clips,
-            progress,
-            counts,
-        })
     }
 
     fn counter(&self) -> MatchCounter<'_> {

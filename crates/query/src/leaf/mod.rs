@@ -2,6 +2,7 @@
 
 mod ahead;
 mod cells;
+mod clips;
 mod first;
 mod matching;
 mod mine;
@@ -11,7 +12,6 @@ mod runs;
 mod sample;
 mod select;
 mod session;
-mod steps;
 mod tally;
 mod ties;
 mod waits;
@@ -132,7 +132,12 @@ impl Searcher {
                 Ok(reply(Reply { value, cost: session.take_cost() }))
             }
             &SegmentTask::Nearest {
-                field, ref request, ref round, distinct_by, ref ahead, ..
+                field,
+                ref request,
+                ref round,
+                ref distinct_by,
+                ref ahead,
+                ..
             } => leaf.nearest(field, request.clone(), (round, ahead), distinct_by).await,
             SegmentTask::Within { field, sweep, most_listed } => {
                 Box::pin(leaf.within(*field, sweep, *most_listed)).await
@@ -142,7 +147,7 @@ impl Searcher {
             &SegmentTask::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
-            SegmentTask::Step(search) => Box::pin(leaf.step_rows(search)).await,
+            SegmentTask::Clips(task) => Box::pin(leaf.clips(task)).await,
             SegmentTask::Tally(counting) => leaf.tally(counting).await,
             SegmentTask::Select(selecting) => Box::pin(leaf.select(selecting)).await,
             SegmentTask::Extents(fields) => {

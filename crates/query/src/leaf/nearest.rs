@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::filter::Pick;
 use lakepin_segment::vector::{self, CellId, Request, ScanRound, Segments, VectorPart};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::matching::{self, DistinctValues};
 use super::{Leaf, SegmentMatches};
@@ -56,7 +57,7 @@ impl Leaf<'_> {
         field: i32,
         mut request: Request,
         (round, ahead): (&ScanRound, &[CellId]),
-        distinct_by: Option<i32>,
+        distinct_by: &[i32],
     ) -> crate::failure::Result<Bytes> {
         let begin = |reads: &Reads, scopes: &[SegmentMatches]| {
             let begin = |segments: &Segments| segments.begin(reads, &request, round);
@@ -103,10 +104,10 @@ pub(super) fn with_segments<T>(
     reads: &Reads,
     scopes: &[SegmentMatches],
     field: i32,
-    distinct_by: Option<i32>,
+    distinct_by: &[i32],
     search: impl FnOnce(&Segments) -> Result<T>,
 ) -> Result<T> {
-    let groups = distinct_by.map(|field| DistinctValues::of(reads, scopes, field)).transpose()?;
+    let columns = all(distinct_by.iter().map(|field| DistinctValues::of(reads, scopes, *field)))?;
     let (indexes, parts): (Vec<usize>, Vec<_>) = (scopes.iter().enumerate())
         .filter_map(|(index, SegmentMatches { index: segment, mounted, rows })| {
             let part = mounted.segment.vector(field)?;
@@ -117,8 +118,14 @@ pub(super) fn with_segments<T>(
         })
         .unzip();
     let row_map = |scope: usize| &scopes[indexes[scope]].mounted.row_map;
-    let group_of =
-        groups.as_ref().map(|groups| |scope: usize, row| groups.get(indexes[scope], row));
+    let group_of = columns.split_first().map(|(first, others)| {
+        |scope: usize, row| {
+            let with = |group: u64, other: &DistinctValues| {
+                xxh3_64_with_seed(&group.to_le_bytes(), other.get(indexes[scope], row))
+            };
+            others.iter().fold(first.get(indexes[scope], row), with)
+        }
+    });
     search(&Segments {
         scopes: &parts,
         group_of: group_of.as_ref().map(|group_of| group_of as _),

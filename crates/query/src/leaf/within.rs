@@ -89,7 +89,7 @@ impl Leaf<'_> {
         let begin = |reads: &Reads, scopes: &[SegmentMatches]| {
             let takes = |cell: &CellId| stretch.is_none_or(|stretch| stretch.takes(cell));
             let passes = |segments: &Segments| segments.sweep_passes(reads, &sweep, takes);
-            let passes = with_segments(reads, scopes, field, None, passes);
+            let passes = with_segments(reads, scopes, field, &[], passes);
             let groups = self.step.grouped.map(|field| DistinctValues::of(reads, scopes, field));
             Ok((passes?, groups.transpose()?, scopes.to_vec()))
         };
@@ -107,7 +107,7 @@ impl Leaf<'_> {
             };
             let of_pass =
                 |it: &Segments| all(cells.chunks(CELLS_AT_ONCE).map(|cells| of_cells(it, cells)));
-            let pass = || with_segments(reads, &scopes, field, None, of_pass);
+            let pass = || with_segments(reads, &scopes, field, &[], of_pass);
             let bytes = cells.len().min(CELLS_AT_ONCE) * SWEEP_BYTES_A_CELL;
             let sweeping = self.searcher.admission.reserve(Use::Nearby, bytes)?;
             let found = self.drive(&session, pass, drop).await?;

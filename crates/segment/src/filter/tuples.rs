@@ -50,22 +50,21 @@ impl FilterColumns<'_> {
 
     /// Shows `visit` each row `among` some that has a value in all of `by` and a number in `order`, while it
     /// returns true. It gets the number of the row's group, the group's values at its first row, that
-    /// number of `order` and the row. Groups are numbered from 0 as they come. Takes one wave.
+    /// number of `order`, or 0 without one, and the row. Groups are numbered from 0 as they come. Takes one wave.
     pub fn for_each_in_group(
         self,
-        (by, order): (&[i32], i32),
+        (by, order): (&[i32], Option<i32>),
         among: &RowSet,
         mut visit: impl FnMut((usize, Option<Vec<Key>>), i128, u32) -> bool,
     ) -> Result<()> {
-        let values = self.values_of(&[by, &[order]].concat())?;
+        let values = self.values_of(&[by, order.as_slice()].concat())?;
         let (mut groups, mut ranks) = (HashMap::<Vec<u32>, usize>::default(), Vec::new());
         go_on(among.len() as usize)?;
         for row in among.iter() {
             ranks.clear();
             ranks.extend((0..by.len()).map(|column| values.rank(column, row)));
-            let Some(Key::Number(value)) =
-                values.value(by.len(), row).filter(|_| !ranks.contains(&0))
-            else {
+            let value = order.map_or(Some(Key::Number(0)), |_| values.value(by.len(), row));
+            let Some(Key::Number(value)) = value.filter(|_| !ranks.contains(&0)) else {
                 continue;
             };
             let group = groups.get(&ranks).map(|number| (*number, None)).unwrap_or_else(|| {

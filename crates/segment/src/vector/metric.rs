@@ -47,6 +47,11 @@ impl Metric {
         !vector.is_empty() && largest.is_finite() && (largest > 0.0 || self != Self::Cosine)
     }
 
+    /// Whether `vector` has a score, and tells rows apart as a query: under dot it is not zero.
+    pub fn can_aim_at(self, vector: &[f32]) -> bool {
+        self.can_rank(vector) && (self != Self::Dot || largest_size(vector) > 0.0)
+    }
+
     /// What a rankable vector is multiplied by to be indexed. Under cosine it gets length 1, and
     /// then ranks as under L2.
     pub(super) fn scale_of(self, vector: &[f32]) -> Option<f64> {

@@ -17,6 +17,7 @@ mod encoder;
 mod entries;
 mod excursions;
 mod floats;
+mod gaps;
 mod glance;
 mod hadamard;
 mod join;
@@ -60,6 +61,7 @@ pub mod kernels {
 
 pub use builder::VectorBuilder;
 pub use candidate::Candidate;
+pub use gaps::{GapFinder, GapSearch, Gaps};
 pub use glance::Glimpse;
 pub use metric::{Metric, values};
 pub use moments::{Moments, Spread};

@@ -11,15 +11,15 @@ use super::*;
 const STREAMS: usize = 1000;
 const FRAMES: usize = 120;
 
-fn bell(rng: &mut Rng, dimensions: usize, size: f32) -> Vec<f32> {
+pub(super) fn bell(rng: &mut Rng, dimensions: usize, size: f32) -> Vec<f32> {
     (0..dimensions).map(|_| (0..12).map(|_| rng.f32() - 0.5).sum::<f32>() * size).collect()
 }
 
-fn plus(a: &[f32], b: &[f32]) -> Vec<f32> {
+pub(super) fn plus(a: &[f32], b: &[f32]) -> Vec<f32> {
     a.iter().zip(b).map(|(a, b)| a + b).collect()
 }
 
-fn array(rows: &[Vec<f32>]) -> ListArray {
+pub(super) fn array(rows: &[Vec<f32>]) -> ListArray {
     let lists = rows.iter().map(|row| Some(row.iter().map(|&value| Some(value))));
     ListArray::from_iter_primitive::<Float32Type, _, _>(lists)
 }

@@ -130,10 +130,10 @@ pub struct QueryArgs {
     /// How far a clip's last step may lie after its first: a length of time such as 3s, or a number
     #[arg(long, value_name = "LENGTH")]
     within: Option<String>,
-    /// The filter columns that a clip's rows share, such as episode_id
+    /// The filter columns that a clip's rows share, such as episode_id. With --like, that picks an example's rows
     #[arg(long, value_name = "COL,…")]
     clips_by: Option<Vec<ColumnList>>,
-    /// The filter column in which the steps follow each other, such as captured_at
+    /// The filter column in which a clip's rows follow each other, such as captured_at
     #[arg(long, value_name = "COL")]
     clips_order: Option<String>,
     /// Combine the vector and text rankings
@@ -302,7 +302,7 @@ impl QueryArgs {
         ensure!(
             clips.as_ref().is_none_or(|it| !it.by.is_empty() && !it.order.is_empty()),
             exit::usage(
-                "clips need --clips-by, --clips-order, --within and a --step for each step"
+                "clips need --clips-by and --clips-order, with --like or else --within and each --step"
             )
         );
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());

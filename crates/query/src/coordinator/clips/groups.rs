@@ -1,0 +1,159 @@
+//! Lists rows by their groups, and finds where they lie in the table.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_segment::Address;
+use lakepin_segment::filter::Predicate;
+use lakepin_segment::filter::bound::Condition;
+use serde::de::DeserializeOwned;
+
+use crate::admission::{Reservation, Use};
+use crate::api::{ErrorCode, QueryError};
+use crate::coordinator::directory::DirectoryLookup;
+use crate::coordinator::dispatch::Dispatch;
+use crate::coordinator::fetched::Located;
+use crate::coordinator::plan::ClipPlan;
+use crate::failure::Result;
+use crate::limits::CLIP_ROWS;
+use crate::protocol::clips::{
+    BYTES_A_LISTED_ROW, ClipTask, Group, GroupRanges, GroupSearch, ListedRow, ListedRows,
+    RowsByFile, bytes_of_group,
+};
+use crate::protocol::{Matching, RowId, SegmentTask};
+
+/// So many rows take about a millisecond to sort.
+const LIGHT_ROWS: usize = 1 << 15;
+const ADDRESSES_AT_ONCE: usize = 1 << 16;
+
+/// Rows by group, each by ascending `order`.
+pub type Listed = BTreeMap<Group, Vec<ListedRow>>;
+
+/// Asks the segments about the groups of one query.
+#[derive(Clone, Copy)]
+pub struct GroupLister<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+    pub clips: &'a ClipPlan,
+}
+
+/// The places of some rows in the table.
+pub(super) struct Addresses(HashMap<RowId, Address>);
+
+impl GroupLister<'_> {
+    /// The `matching` rows, if they lie `near`. Absent if they are more than the `most`.
+    pub(super) async fn list(
+        self,
+        matching: Matching,
+        near: Option<Vec<GroupRanges>>,
+        most: usize,
+    ) -> Result<Option<(Listed, Reservation)>> {
+        let (by, order) = (self.clips.by.clone(), Some(self.clips.order));
+        self.list_by(matching, GroupSearch { by, order, near, most }).await
+    }
+
+    /// Those of the ascending `rows` that are in a group, whatever their `order`.
+    pub(super) async fn groups_of(self, rows: Vec<RowId>) -> Result<(Listed, Reservation)> {
+        let (by, most) = (self.clips.by.clone(), rows.len());
+        let search = GroupSearch { by, order: None, near: None, most };
+        let listed = self.list_by(among(rows), search).await?;
+        Ok(listed.ok_or_else(|| ErrorCode::Internal.because("a row lies in several groups"))?)
+    }
+
+    /// Those `matching` rows that may be in one of some `groups`.
+    pub(super) fn in_groups<'a>(
+        self,
+        matching: Matching,
+        groups: impl Iterator<Item = &'a Group> + Clone,
+    ) -> Matching {
+        self.clips.by.iter().enumerate().fold(matching, |matching, (at, field)| {
+            narrowed(matching, Predicate::one_of(*field, groups.clone().map(|it| &it[at])).0)
+        })
+    }
+
+    pub(super) async fn addresses(self, rows: impl Iterator<Item = RowId>) -> Result<Addresses> {
+        let (rows, mut addresses) =
+            (rows.sorted_unstable().dedup().collect_vec(), HashMap::default());
+        for rows in rows.chunks(ADDRESSES_AT_ONCE) {
+            let replies = self.ask::<RowsByFile>(among(rows.to_vec()), ClipTask::Addresses).await?;
+            for (file, rows) in replies.into_iter().flatten() {
+                let address = |position| Address { file: Arc::clone(&file), position };
+                addresses.extend(rows.into_iter().map(|(row, position)| (row, address(position))));
+            }
+        }
+        if !rows.iter().all(|row| addresses.contains_key(row)) {
+            return Err(ErrorCode::Internal.because("a clip's row has no address").into());
+        }
+        Ok(Addresses(addresses))
+    }
+
+    /// Each node's reply.
+    pub(super) async fn ask<T: DeserializeOwned + Send>(
+        self,
+        matching: Matching,
+        task: ClipTask,
+    ) -> Result<Vec<T>> {
+        let segments = self.directory.segments_matching(&matching).await;
+        let task = SegmentTask::Clips(task);
+        let replies = self.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
+        Ok(replies.into_iter().map(|(_, reply)| reply).collect())
+    }
+
+    async fn list_by(
+        self,
+        matching: Matching,
+        search: GroupSearch,
+    ) -> Result<Option<(Listed, Reservation)>> {
+        let (node, most) = (self.dispatch.node, search.most);
+        let replies =
+            self.ask::<Option<ListedRows>>(matching, ClipTask::List(search.into())).await?;
+        let Some(replies) = replies.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        let rows: usize = replies.iter().flatten().map(|(_, rows)| rows.len()).sum();
+        if rows > most {
+            return Ok(None);
+        }
+        let group_bytes: usize =
+            replies.iter().flatten().map(|(group, _)| bytes_of_group(group)).sum();
+        let memory = node.admission.reserve(Use::Clips, group_bytes + rows * BYTES_A_LISTED_ROW)?;
+        let sort = || {
+            let mut listed = Listed::new();
+            for (group, rows) in replies.into_iter().flatten() {
+                listed.entry(group).or_default().extend(rows);
+            }
+            listed.values_mut().for_each(|rows| rows.sort_unstable());
+            listed
+        };
+        Ok(Some((node.compute(rows <= LIGHT_ROWS, sort).await, memory)))
+    }
+}
+
+impl Addresses {
+    /// What one takes in a table that has room to grow, beside its row in a list.
+    pub const BYTES_A_ROW: usize = 2 * size_of::<(RowId, Address)>() + size_of::<RowId>();
+
+    /// That of a row which was asked for.
+    pub fn of(&self, row: RowId) -> &Address {
+        &self.0[&row]
+    }
+
+    pub fn located(&self, row: RowId) -> Located {
+        (self.of(row).clone(), row.segment)
+    }
+}
+
+/// Only these ascending `rows`.
+pub(super) fn among(rows: Vec<RowId>) -> Matching {
+    Matching { among: Some(rows), ..Matching::default() }
+}
+
+pub(super) fn narrowed(matching: Matching, condition: Condition) -> Matching {
+    Matching { filter: Some(Predicate::both(matching.filter, condition)), ..matching }
+}
+
+pub(super) fn too_large(what: &str, remedy: &str) -> QueryError {
+    ErrorCode::TooLarge.because(format!("clips: {what} more than {CLIP_ROWS} rows: {remedy}"))
+}

@@ -1,0 +1,247 @@
+"""`clips` by example, against every clip's score in NumPy."""
+
+import random
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from changes import writer
+from changes.scan import live_rows
+from harness import Oracle, Refused, vectors
+from harness.clips import AllClips
+from harness.mining import mine
+from harness.oracle import close, same
+from pyiceberg.types import LongType
+
+import lakepin
+
+TABLE, NOON = "robots.moments", datetime(2025, 3, 9, 12, tzinfo=UTC)
+METRICS = ["cosine", "l2", "dot"]
+FLAGS = ["--filter=frame_id,episode,site,tick,seen,second,force", "--text=notes"]
+FLAGS += [flag for it in METRICS for flag in [f"--vector={it}", f"--metric={it}"]]
+EPISODES, SITES, DIMENSIONS = 30, ["berlin", "tokyo"], 24
+BY_EPISODE = {"by": ["site", "episode"], "order": "seen"}
+LIKE = "site = 'berlin' AND episode = 0 AND tick BETWEEN 3 AND 10"
+MOMENT = {"clips": BY_EPISODE, "vector": {"like": LIKE}}
+
+
+def some_rows(ticks):
+    """Episodes take turns, so each lies in every segment. All but episode 0 have nulls."""
+    rng, groups = np.random.default_rng(ticks[0]), EPISODES * len(SITES)
+    frames = np.arange(ticks[0] * groups, (ticks[-1] + 1) * groups)
+    tick, group = np.divmod(rng.permutation(frames), groups)
+    paths = np.random.default_rng(0).normal(size=(groups, 100, DIMENSIONS)).cumsum(axis=1)
+    values = paths[group, tick] + rng.normal(size=(len(frames), DIMENSIONS))
+
+    def maybe(column, kind=None):
+        is_null = (rng.random(len(frames)) < 0.03) & (group % EPISODES > 0)
+        return pa.array([None if no else it for it, no in zip(column, is_null, strict=True)], kind)
+
+    columns = {
+        "frame_id": tick * groups + group,
+        "episode": maybe(group % EPISODES, pa.int32()),
+        "site": maybe(np.array(SITES)[group // EPISODES]),
+        "tick": maybe(tick, pa.int32()),
+        "seen": maybe([NOON + timedelta(milliseconds=500 * int(it)) for it in tick]),
+        # Three rows tie.
+        "second": maybe(tick // 3 / 2, pa.float32()),
+        "force": maybe(rng.normal(size=len(frames))),
+        "notes": rng.choice(["cup", "cup lid", "lid"], len(frames)),
+    }
+    return pa.table(columns | {it: maybe(values, pa.list_(pa.float32())) for it in METRICS})
+
+
+def create(lake, service, name):
+    table = lake.create_table(name, some_rows(range(20)))
+    service.index(table, *FLAGS, "--max-segment-rows=150")
+    table.append(some_rows(range(20, 40)))
+    service.catch_up(table)
+    return table
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    return create(lake, service, TABLE)
+
+
+@pytest.fixture(scope="module")
+def oracle(table):
+    return Oracle(live_rows(table), vector="cosine")
+
+
+def random_request(rng):
+    by = rng.choice([["episode"], ["site", "episode"], ["episode", "site"]])
+    first, length = rng.randrange(30), rng.choice([3, 4, 8, 20])
+    like = f"site = '{rng.choice(SITES)}' AND episode = {rng.choice([0, 0, 7])}"
+    like += f" AND tick BETWEEN {first} AND {first + length - 1}"
+    request = {"clips": {"by": by, "order": rng.choice(["tick", "seen", "second"])}}
+    request |= {"vector": {"like": like, "column": rng.choice(METRICS)}}
+    filters = ["force > 0.5", "tick = 2", "site = 'tokyo' AND episode < 9", "tick > 36"]
+    request |= rng.choice([{}, {}, {"filter": rng.choice(filters)}])
+    return request | rng.choice([{}, {}, {"text": {"query": "cup"}}])
+
+
+def check_random_requests(service, table, rng):
+    """Exact pages hold every group's best clip in order. Approximate ones hold nearly the same."""
+    oracle, recalls = Oracle(live_rows(table), vector="cosine"), []
+    for request in (random_request(rng) for _ in range(25)):
+        clips = AllClips(oracle, request, metric=request["vector"]["column"])
+        if not clips.has_example:
+            with pytest.raises(Refused, match=r"bad_request: vector\.like: .*(picks|no vector)"):
+                service.search(table, **request)
+            continue
+        expected = clips.best()
+        for exact in [True, False]:
+            pages = service.pages(table, **request, exact=exact, limit=rng.choice([7, 25, 100]))
+            hits = [hit for page in pages for hit in page["hits"]]
+            groups = [tuple(hit["row"][it] for it in request["clips"]["by"]) for hit in hits]
+            assert sorted(groups) == sorted(it.group for it in expected), request
+            for hit in hits:
+                clip = clips.starting_at(hit["row"]["frame_id"])
+                assert close(hit["score"], clip.score) and same(hit["clip"], clip.bounds), request
+            firsts = [hit["row"]["frame_id"] for hit in hits]
+            assert not exact or firsts == [it.first for it in expected], request
+        if expected:
+            recalls.append(clips.recall(hits))
+    assert len(recalls) > 12 and np.mean(recalls) >= 0.95
+
+
+def test_random_examples_equal_numpy_while_the_table_changes(lake, service):
+    table, rng = create(lake, service, "robots.changing_moments"), random.Random(1)
+    check_random_requests(service, table, rng)
+
+    file = live_rows(table)["_file"][0].as_py()
+    deletes = [writer.position_deletes(table, file, rng.sample(range(1200), 150))]
+    deletes += [writer.equality_deletes(table, frame_id=rng.sample(range(2400), 100))]
+    writer.commit(table, deletes)
+    table.update_schema().update_column("tick", LongType()).commit()
+    writer.append(table, some_rows(range(40, 44)))
+    service.catch_up(table)
+    check_random_requests(service, table, rng)
+
+    writer.compact(table)
+    service.catch_up(table)
+    check_random_requests(service, table, rng)
+
+
+@pytest.mark.parametrize("kind", ["drifting", "noisy copies"])
+def test_recall_is_95_percent_among_many_interleaved_episodes(lake, service, kind, report_figure):
+    """Each source numbers its episodes from 0. The rows of one copy have nothing in common."""
+    rng, episodes, ticks = np.random.default_rng(3), 2000, 40
+    values = rng.normal(size=(episodes, ticks, 32))
+    if kind == "drifting":
+        values = values.cumsum(axis=1) / 4 + rng.normal(size=(episodes, 1, 32))
+    else:
+        values = values[np.arange(episodes) % 150] + rng.normal(size=values.shape) / 3
+    tick, episode = np.divmod(np.arange(episodes * ticks), episodes)
+    rows = {"frame_id": np.arange(len(tick)), "source": episode % 50, "episode": episode // 50}
+    rows = pa.table(rows | {"tick": tick, "embedding": vectors(values[episode, tick])})
+    table = lake.create_table(f"robots.{kind.replace(' ', '_')}", rows)
+    flags = ["--filter=source,episode,tick", "--vector=embedding", "--max-segment-rows=10000"]
+    service.index(table, *flags)
+    oracle, recalls, clips = Oracle(rows), [], {"by": ["source", "episode"]}
+    for length in [2, 8, 16, 30] * 5:
+        first = rng.integers(ticks - length + 1)
+        like = f"source = {rng.integers(50)} AND episode = {rng.integers(40)}"
+        like += f" AND tick BETWEEN {first} AND {first + length - 1}"
+        request = {"clips": clips | {"order": "tick"}, "vector": {"like": like}}
+        hits = service.search(table, **request)["hits"]
+        recalls.append(AllClips(oracle, request).recall(hits))
+    report_figure(f"recall of clips among {kind} episodes: {np.mean(recalls):.3f}")
+    assert np.mean(recalls) >= 0.95, recalls
+
+
+def in_arrow(rows):
+    return [(it["frame_id"], it["_clip"]) for it in rows.to_pylist()]
+
+
+def test_python_exports_batches_and_the_command_give_the_same_clips(
+    lake, service, oracle, tmp_path
+):
+    frames = lakepin.Client(service.urls).table(TABLE)
+    expected = [(it.first, it.bounds) for it in AllClips(oracle, MOMENT).best()]
+    query = {"clips": BY_EPISODE, "like": LIKE, "exact": True}
+    assert in_arrow(frames.search(**query).to_arrow()) == expected[:10]
+    for result in frames.batch([query | {"limit": 7}] * 2, all_pages=True):
+        assert in_arrow(result.to_arrow()) == expected != []
+    frames.export(tmp_path / "python.parquet", **query)
+    frames.repeat(tmp_path / "python.parquet", tmp_path / "python again.parquet")
+    search = ["search", TABLE, f"--url={service.urls[0]}"]
+    flags = ["--clips-by=site,episode", "--clips-order=seen", f"--like={LIKE}", "--exact"]
+    lake.lakepin(*search, *flags, "--all", "--limit=25", "-o", tmp_path / "shell.parquet")
+    lake.lakepin(*search, "--repeat", tmp_path / "shell.parquet", "-o", tmp_path / "again.parquet")
+    for file in tmp_path.glob("*.parquet"):
+        assert in_arrow(pq.read_table(file)) == expected, file
+    assert lake.lakepin(*search, *flags).stdout.split()[:4] == ["score", "start", "end", "frame_id"]
+
+
+def test_an_earlier_snapshot_a_subquery_and_a_join_hold_for_clips(lake, service, table, oracle):
+    def firsts(**request):
+        hits = service.search(table, **MOMENT | request, exact=True, limit=100)["hits"]
+        return [tuple(hit["row"].values()) for hit in hits]
+
+    earlier = table.snapshots()[0].snapshot_id
+    then = AllClips(Oracle.of(table, earlier, vector="cosine"), MOMENT).best()
+    found = firsts(snapshot={"exact": str(earlier)}, select=["frame_id"])
+    assert found == [(it.first,) for it in then] != []
+
+    episodes = {"episode": range(20), "task": ["stack", "pour"] * 10}
+    service.index(lake.create_table("robots.chores", pa.table(episodes)), "--filter=episode,task")
+    pouring = MOMENT | {"filter": "episode % 2 = 1 AND episode < 20"}
+    expected = [(it.first, "pour") for it in AllClips(oracle, pouring).best()]
+    request = {"join": {"ep": {"table": "robots.chores", "on": ["episode"]}}}
+    request |= {"filter": "ep.task = 'pour'", "select": ["frame_id", "ep.task"]}
+    assert firsts(**request) == expected != []
+    like = LIKE.replace("= 0", "IN (SELECT episode FROM robots.chores WHERE episode < 1)")
+    assert firsts(**request, vector={"like": like}) == expected
+
+
+def test_long_groups_are_scored_in_pieces_and_longer_ones_are_refused(lake, service):
+    rng, ticks = np.random.default_rng(1), np.arange(2_100_000)
+    values = np.zeros((len(ticks), 2), np.float32)
+    values[:60_000] = rng.normal(size=(60_000, 2))
+    rows = {"frame_id": ticks, "episode": np.minimum(ticks // 20_000, 3)}
+    rows = pa.table(rows | {"embedding": vectors(values)})
+    table = lake.create_table("robots.long_moments", rows)
+    service.index(table, "--filter=frame_id,episode", "--vector=embedding")
+    request = {"clips": {"by": ["episode"], "order": "frame_id"}}
+    request |= {"vector": {"like": "frame_id < 256"}, "filter": "episode < 3"}
+    expected = AllClips(Oracle(rows[:60_000]), request).best()
+    hits = service.search(table, **request)["hits"]
+    assert [hit["row"]["frame_id"] for hit in hits] == [it.first for it in expected] != []
+    for where, cause in [("frame_id < 60001", "a group has"), ("TRUE", "every group")]:
+        with pytest.raises(Refused, match=f"too_large: clips: {cause}"):
+            service.search(table, **request | {"filter": where}, exact=True)
+
+
+def test_what_cannot_hold_is_refused(service, table):
+    since = {"snapshot": {"exact": str(table.snapshots()[0].snapshot_id)}, "key": ["frame_id"]}
+    for change, cause in [
+        ({"vector": {"like": "frame_id < 0"}}, "picks none"),
+        ({"vector": {"like": "frame_id = 0"}}, "picks one"),
+        ({"vector": {"like": "frame_id IN (0, 30)"}}, "picks rows of 2 groups"),
+        ({"vector": {"like": "frame_id >= 0"}}, "2 to 256 rows.*picks more"),
+        ({"vector": {"like": [LIKE, LIKE]}}, "one filter"),
+        ({"vector": {"values": [1] * DIMENSIONS}}, "one filter"),
+        ({"vector": {"prompt": "a cup"}}, "one filter"),
+        ({"vector": {"like": LIKE, "unlike": "frame_id = 1"}}, "leave out `unlike`"),
+        ({"vector": {"like": LIKE, "combine": "nearest"}}, "and `combine`"),
+        ({"vector": {"like": LIKE, "max_distance": 0.5}}, "only the best"),
+        ({"count": True}, "only the best"),
+        ({"clips": BY_EPISODE | {"within": "1s"}}, "either by `steps`"),
+        ({"clips": BY_EPISODE | {"steps": ["TRUE", "TRUE"]}}, "either by `steps`"),
+        ({"clips": BY_EPISODE | {"order": "site"}}, "has no distances"),
+        ({"text": {"query": "cup"}, "rank": "fusion"}, "leave out `rank`"),
+        ({"distinct_by": "site"}, "each group gives one"),
+        ({"facets": ["site"]}, "only `count`"),
+        ({"since": since}, "may have old rows"),
+    ]:
+        with pytest.raises(Refused, match=f"bad_request: .*{cause}"):
+            service.search(table, **MOMENT | change)
+    with pytest.raises(Refused, match="clips: `mine` gives rows"):
+        mine(service, table, **MOMENT)
+    cursor = service.search(table, **MOMENT, limit=1)["next_cursor"]
+    with pytest.raises(Refused, match="not a `next_cursor` of this query"):
+        service.search(table, **MOMENT | {"clips": BY_EPISODE | {"order": "tick"}}, cursor=cursor)
