@@ -65,3 +65,36 @@ def test_recall_is_sampled_in_some_segments_of_a_table_that_is_too_large_to_sear
         count = eventually(expected, timeout=300)
         assert count < 100
         assert 0.8 * count <= metrics(service)[f"lakepin_recall_found_total{label}"]
+
+
+def test_each_clients_cost_is_counted_and_the_names_are_bounded(lake):
+    table = lake.create_table("robots.billed", frames(0, 2000))
+    with Service(lake, nodes=1, memory="0", disk="0") as service:
+        service.index(table, *FRAME_INDEX)
+
+        def ask(client, **request):
+            service.http.headers["X-Lakepin-Client"] = client
+            service.search(table, **request)
+
+        def of(name):
+            start, seen = f'lakepin_client_{name}_total{{client="', metrics(service)
+            return {it[len(start) : -2]: seen[it] for it in seen if it.startswith(start)}
+
+        for _ in range(3):
+            ask("ada", vector={"values": [1] * 32})
+        ask('a "job"', limit=0, select=[])
+        ada, job = "name ada", r"name a \"job\""
+        eventually(lambda: [of("queries").get(it) for it in (ada, job, "others")] == [3, 1, 0])
+        listed = service.http.get(f"{service.urls[0]}/v1/queries").json()["clients"]
+        assert of("cpu_microseconds")[ada] > 0 and of("store_bytes")[job] == 0
+        assert of("store_bytes")[ada] > 0
+        for recent in (it for it in listed if it["client"] == ada and it["queries"] == 3):
+            assert of("store_bytes")[ada] == recent["store_bytes"]
+            assert abs(of("cpu_microseconds")[ada] - 1000 * recent["cpu_ms"]) <= 1
+
+        for number in range(600):
+            ask(f"job {number}", limit=0, select=[])
+        ask("ada", limit=0)
+        # The harness has asked from its address, so 497 names were left.
+        eventually(lambda: [of("queries")[it] for it in (ada, "others")] == [4, 103])
+        assert [len(of(it)) for it in ("queries", "cpu_microseconds", "store_bytes")] == [501] * 3

@@ -106,10 +106,11 @@ pub fn record_cache(cache: &NodeCache) {
         .absolute(stats.disk_dropped_bytes);
 }
 
-/// The tables' gauges as text. They have a recorder of their own, so that a dropped table's vanish.
-pub fn render_tables(node: &Node) -> String {
+/// The metrics of tables and clients as text. They have a recorder of their own, so that a dropped table's vanish.
+pub fn render_tables_and_clients(node: &Node) -> String {
     let recorder = PrometheusBuilder::new().build_recorder();
     metrics::with_local_recorder(&recorder, || {
+        node.record_clients();
         for table in node.tables() {
             let label = [("table", table.name.clone())];
             gauge!("lakepin_table_refused", &label).set(u8::from(node.refuses(&table.name)));

@@ -94,6 +94,11 @@ impl Node {
         }
     }
 
+    /// Sets the counters of each client. They need a new recorder each time, so that idle clients can vanish.
+    pub fn record_clients(&self) {
+        self.books.record_clients();
+    }
+
     /// Why another node would serve better than this one, if it would.
     pub fn handicap(&self) -> Option<QueryError> {
         self.tables.handicap()

@@ -39,7 +39,7 @@ pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
 pub(super) async fn metrics(State(app): State<Arc<App>>) -> Response {
     app.node.record_metrics();
     crate::telemetry::record_cache(&app.cache);
-    of_process(&app.metrics, &crate::telemetry::render_tables(&app.node))
+    of_process(&app.metrics, &crate::telemetry::render_tables_and_clients(&app.node))
 }
 
 /// What this process has recorded, and some `more` lines.

@@ -3,10 +3,11 @@
 mod log;
 pub mod outcomes;
 mod record;
+mod totals;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -18,6 +19,7 @@ use crate::admission::{IN_LINE, Lane};
 use crate::api::{Activity, ClientUsage, RunningQuery};
 use log::{Ending, Floods, OTHERS};
 pub use record::{Asks, QueryRecord};
+use totals::Totals;
 
 const PERIOD: Duration = Duration::from_secs(5);
 /// Clients are charged for so many periods.
@@ -38,6 +40,7 @@ struct BookPages {
     running: HashMap<u64, Arc<QueryRecord>>,
     usage: Usage,
     earlier_usage: VecDeque<Usage>,
+    totals: Totals,
     floods: Floods,
 }
 
@@ -98,6 +101,12 @@ impl Books {
         merged([Activity { queries, clients, silent_nodes: Vec::new() }])
     }
 
+    /// Sets the counters of each client.
+    pub fn record_clients(&self) {
+        let totals = self.0.lock().totals.clone();
+        totals.record();
+    }
+
     /// Cancels the queries with this `id`, and says how many there were.
     pub fn cancel(&self, id: &str) -> usize {
         let pages = self.0.lock();
@@ -108,9 +117,10 @@ impl Books {
         loop {
             tokio::time::sleep(PERIOD).await;
             let floods = {
-                let BookPages { usage, earlier_usage, floods, .. } = &mut *self.0.lock();
+                let BookPages { usage, earlier_usage, totals, floods, .. } = &mut *self.0.lock();
                 earlier_usage.push_front(std::mem::take(usage));
                 earlier_usage.truncate(PERIODS);
+                totals.make_room(Instant::now());
                 std::mem::take(floods)
             };
             floods.sum_up(PERIOD);
@@ -131,14 +141,13 @@ impl Drop for ListedQuery {
         let ending = &record.ending();
         let (spent, outcome) = (record.spent(), ending.notable(record.came.elapsed()));
         let gets_line = {
-            let BookPages { running, usage, floods, .. } = &mut *books.0.lock();
+            let BookPages { running, usage, totals, floods, .. } = &mut *books.0.lock();
             running.remove(number);
             let has_room = usage.len() < MOST_CLIENTS || usage.contains_key(&record.client);
             let client = if has_room { record.client.clone() } else { OTHERS.into() };
-            add(
-                usage.entry(client).or_default(),
-                &spent.usage(!matches!(ending, Ending::Answered)),
-            );
+            let cost = spent.usage(!matches!(ending, Ending::Answered));
+            add(usage.entry(client).or_default(), &cost);
+            add(totals.of(&record.client, Instant::now()), &cost);
             outcome.is_none_or(|outcome| floods.admits(&record.client, outcome))
         };
         spent.lane.inspect(|lane| count_queries(&record.table, *lane, 1));
