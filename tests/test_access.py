@@ -6,6 +6,7 @@ import subprocess
 import time
 
 import jwt
+import pyarrow as pa
 import pytest
 import requests
 from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames, free_ports, program
@@ -22,6 +23,10 @@ tables = ["robots.*"]
 [[allow]]
 subjects = ["bob"]
 tables = ["people.reviews"]
+
+[[allow]]
+groups = ["people"]
+tables = ["people.lists"]
 
 [[allow]]
 subjects = ["prometheus"]
@@ -466,3 +471,66 @@ def test_a_running_batch_loses_a_right_that_the_policy_withdraws(tmp_path, setti
         policy.write_text(POLICY.replace('"bob"', '"cy"'))
         eventually(lambda: search(service, bob, **query).status_code == 403)
         assert sum(b'"forbidden"' in line for line in lines)
+
+
+OF_EPISODES = {"by": ["episode_id"], "order": "frame_id"}
+
+
+@pytest.fixture(scope="module")
+def lists(lake, service):
+    for name in ("robots.lists", "people.lists"):
+        rows = frames(0, 300)
+        found = [[{"label": "cup", "seen": it}, {"label": "lid", "seen": -1}] for it in range(300)]
+        rows = rows.append_column("state", pa.array([[it, 1] for it in range(300)]))
+        table = lake.create_table(name, rows.append_column("found", pa.array(found)))
+        service.index(table, "--vector=embedding", "--filter=frame_id,episode_id,state,found")
+
+
+def reading(table):
+    """Requests of robots.lists that read another `table`, each from one place."""
+    keys, few = (
+        f"(SELECT frame_id FROM {table})",
+        f"(SELECT frame_id FROM {table} WHERE state[1] < 9)",
+    )
+    cup = "len(list_filter(found, lambda d: d.label = 'cup' AND d.seen {})) > 0"
+    join = {"join": {"other": {"table": table, "on": ["frame_id"]}}}
+    sample = {"sample": {"seed": 7, "key": ["frame_id"]}}
+    steps = OF_EPISODES | {"steps": ["TRUE", "TRUE"], "within": 9}
+    example = {"clips": OF_EPISODES, "vector": {"like": "frame_id < 9"}}
+    return [
+        {"filter": f"state[1] IN {keys}"},
+        {"filter": cup.format(f"IN {keys}")},
+        {"filter": f"frame_id IN (SELECT frame_id FROM {table} WHERE {cup.format('>= 0')})"},
+        join | {"filter": "other.state[2] = 1"},
+        join | {"filter": cup.format(">= 0").replace("found", "other.found")},
+        sample | {"filter": f"frame_id IN {keys}"},
+        sample | join | {"select": ["other.notes"]},
+        {"clips": steps, "filter": f"frame_id IN {keys}"},
+        {"clips": steps | {"steps": ["TRUE", f"frame_id IN {keys}"]}},
+        {"clips": steps, "select": ["other.notes"]} | join,
+        example | {"vector": {"like": f"frame_id IN {few}"}},
+        example | {"filter": f"frame_id IN {keys}"},
+        example | join | {"select": ["other.notes"]},
+    ]
+
+
+@pytest.mark.usefixtures("lists")
+def test_lists_samples_and_clips_need_the_right_to_each_table_that_they_read(service, token):
+    both, ada = token("cy", groups=["robotics", "people"]), token("ada", groups=["robotics"])
+    for own, request in zip(reading("robots.lists"), reading("people.lists"), strict=True):
+        assert search(service, ada, "robots.lists", **own).json()["hits"], own
+        assert search(service, token("bob"), "robots.lists", **own).status_code == 403
+        first = search(service, both, "robots.lists", **request, limit=2).json()
+        assert list(first["side_snapshots"]) == ["people.lists"], request
+        later = request | {"cursor": first["next_cursor"]}
+        assert search(service, both, "robots.lists", node=1, **later).json()["hits"]
+        absent = json.loads(json.dumps(request).replace("people.lists", "people.absent"))
+        # The nodes now have the other table's keys in their caches.
+        asked = [("search", it) for it in (request, later, absent, request | {"limit": 0})]
+        asked += [("batch", {"queries": [request]})] + [("mine", request)] * (
+            "clips" not in request
+        )
+        for route, body in asked:
+            refused = call(service, ada, f"/v1/tables/robots.lists/{route}", body).text
+            assert "does not let ada search people." in refused, (route, body)
+            assert '"forbidden"' in refused and '"hits"' not in refused
