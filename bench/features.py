@@ -162,6 +162,43 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     }
 
 
+def episode_features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Json]]:
+    """Those of samples, joins and clips, each after what its cost is held against."""
+    rng = random.Random(2)
+    join = {"join": {"ep": {"table": labels.EPISODES, "on": [table.group]}}}
+    clips = {"by": [table.group], "order": table.time}
+
+    def half(**query: object) -> Json:
+        return {"filter": table.share_of_rows(rng, 0.5)} | query
+
+    def moment(length: int) -> Json:
+        """Some rows of an episode in a row. Deletes may have left it fewer."""
+        episode = f"{table.group} = {rng.randrange(table.rows // labels.EPISODE_ROWS)}"
+        rows = client.search(filter=episode, select=[table.key], limit=1000, **PATIENT).to_list()
+        keys = sorted(row[table.key] for row in rows)
+        if len(keys) < 2:
+            return moment(length)
+        keys = keys[rng.randrange(max(len(keys) - length, 0) + 1) :][:length]
+        return {"clips": clips, "like": f"{table.key} BETWEEN {keys[0]} AND {keys[-1]}"}
+
+    def steps() -> Json:
+        both = [f"{table.rare} AND reviewed", table.failure]
+        return half(clips=clips | {"steps": both, "within": "1s"}, count=True)
+
+    return {
+        "episodes: order_by": lambda: half(order_by=table.time),
+        "episodes: sample": lambda: half(sample={"seed": rng.randrange(999), "key": [table.key]}),
+        "episodes: facet": lambda: half(facets=["site"], limit=0),
+        "episodes: joined facet": lambda: half(facets=["ep.kind"], limit=0, **join),
+        "episodes: joined select": lambda: half(order_by=table.time, select=["ep.kind"], **join),
+        "episodes: steps": steps,
+        "clips of 8 rows": lambda: moment(8),
+        "clips of 30 rows": lambda: moment(30),
+        "clips of 100 rows": lambda: moment(100),
+        "clips of 30, filter": lambda: moment(30) | {"filter": table.usual},
+    }
+
+
 def elapsed_ms(action: Callable[..., object], *arguments: Any, **options: Any) -> float:
     started = time.monotonic()
     action(*arguments, **options)
@@ -273,6 +310,7 @@ def time_features(ways: Ways, args: argparse.Namespace) -> Json:
     time.sleep(args.warm_up)
     say(f"{'':<26}{''.join(f'{column:>10}' for column in COLUMNS)}")
     every = features(ways.table, ways.client)
+    every |= episode_features(ways.table, ways.client) if ways.table.has_episodes else {}
     makers = {name: make for name, make in every.items() if re.search(args.only, name)}
     # The features take turns, so that none finds the caches warmer than another does.
     turns = [{name: ways.measure(it) for name, it in makers.items()} for _ in range(args.queries)]

@@ -19,6 +19,8 @@ class Frames(Deployment):
     # A hundredth of the rows, as scattered as those that have labels.
     scattered = "frame_id % 100 = 0"
     verdict, failure, measurement = "outcome", "outcome = 'failure'", "frame_id"
+    # Whether a group is a run of rows in time.
+    has_episodes = True
     common_words = ["the", "cup", "gripper", "towel", "drawer", "arm", "blue", "shelf", "left"]
     phrases = ["pick up the", "on the shelf", "in the drawer", "blue cup", "near the sink"]
 

@@ -56,7 +56,7 @@ class Reviews(Frames):
     facets, wide_column = ["stars", "country"], VECTOR
     name_column, number = "review_id", "product_id"
     rare, usual = "country = 'w30'", "country = 'w1'"
-    scattered = rare
+    scattered, has_episodes = rare, False
     verdict, failure, measurement = "country", "country = 'w0'", "price"
     common_words = [f"w{rank}" for rank in range(20)]
     phrases = [f"w{first} w{second}" for first in range(4) for second in range(4)]

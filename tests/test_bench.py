@@ -33,7 +33,7 @@ def test_features_are_timed_before_and_after_deletes(table, tmp_path):
     out = tmp_path / "result.jsonl"
     shape = [f"--table={table}", "--rows=12000", "--dimensions=8", f"--data={tmp_path / 'data'}"]
     plan = [
-        "--only=key|facets|export|weeks|label [rg]",
+        "--only=key|facets|export|weeks|label [rg]|episodes|clips of 8",
         "--queries=1",
         "--delete",
         "--warm-up=0",
