@@ -41,6 +41,8 @@ pub struct CorpusIndex {
     pub segments: Vec<CorpusSegment>,
     /// It holds every object.
     pub cache: Arc<UnboundedCache>,
+    /// It holds the segments, but has none of their blocks ready.
+    pub slow_cache: Arc<UnboundedCache>,
     /// For each row of the table, the segment of its last copy and its number there.
     pub places: Vec<(u32, u32)>,
 }
@@ -96,7 +98,9 @@ impl CorpusIndex {
         for (mounted, dead) in segments.iter_mut().zip(dead) {
             mounted.live = mounted.live.and_not(&dead.into_iter().collect());
         }
-        Ok(Self { metric, segments, cache, places })
+        let disk = cache.disk.read().clone().into();
+        let slow_cache = Arc::new(UnboundedCache { disk, is_slow: true, ..Default::default() });
+        Ok(Self { metric, segments, cache, slow_cache, places })
     }
 
     pub fn reads(&self) -> Reads {

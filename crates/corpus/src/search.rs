@@ -1,11 +1,13 @@
 //! Carries out the rounds of a search as the nodes would, and counts its work.
 
+use std::future::ready;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::FutureExt;
 use itertools::Itertools;
-use lakepin_blocks::{Reads, Result};
+use lakepin_blocks::{Error, Reads, Result, all};
 use lakepin_cells::CellSearch;
 use lakepin_nearest::{Coverage, Rule, Search, SearchStep};
 use lakepin_segment::vector::{
@@ -32,6 +34,9 @@ pub struct Ways {
     /// To how many holders the segments are dealt
     #[arg(long, default_value = "1")]
     nodes: NonZeroU32,
+    /// The page cache has nothing, so each block that memory lacks takes a wave of the disk
+    #[arg(long)]
+    from_disk: bool,
 }
 
 fn changed_rule(changes: &str) -> anyhow::Result<(String, Rule)> {
@@ -62,6 +67,7 @@ pub struct SearchWay {
     ranker: Ranker,
     rule: (String, Rule),
     nodes: NonZeroU32,
+    from_disk: bool,
 }
 
 impl std::fmt::Debug for SearchWay {
@@ -72,9 +78,10 @@ impl std::fmt::Debug for SearchWay {
 
 impl Ways {
     pub fn each(&self) -> Vec<SearchWay> {
-        let pairs = self.ranker.iter().cartesian_product(&self.rule);
+        let (pairs, &Self { nodes, from_disk, .. }) =
+            (self.ranker.iter().cartesian_product(&self.rule), self);
         pairs
-            .map(|(&ranker, rule)| SearchWay { ranker, rule: rule.clone(), nodes: self.nodes })
+            .map(|(&ranker, rule)| SearchWay { ranker, rule: rule.clone(), nodes, from_disk })
             .collect()
     }
 }
@@ -102,12 +109,14 @@ pub fn search(
     let mut search =
         Search::by(way.rule.1, prepared.request.clone(), prepared.background.clone(), coverage);
     let (reads, mut work) = (index.reads(), MeasuredWork::default());
+    let cache = if way.from_disk { &index.slow_cache } else { &index.cache };
     while let Some(SearchStep { round, inquiry }) = search.step().cloned() {
         let (request, mut found, mut reports) = (search.request(), Vec::new(), Vec::new());
         if let Some((round, segments)) = round {
             let held = segments.iter().into_group_map_by(|segment| *segment % way.nodes);
             for own in held.into_values().sorted() {
                 let round = round.for_segments(&own);
+                let reads = Reads::new(cache.clone());
                 let run = || in_segments(index, &reads, prepared, &own, request, &round);
                 found.push(timed(&mut work.scan_ms, run)?);
             }
@@ -165,7 +174,7 @@ fn in_segments(
         };
         index.matches(reads, prepared, segment, few)
     };
-    let rows: Vec<_> = segments.iter().map(matches).try_collect()?;
+    let rows = with_waves(reads, || all(segments.iter().map(matches)))?;
     let scope = |(&segment, rows)| {
         let (object, part) = (mounted(segment).segment.id(), mounted(segment).part());
         VectorScope { segment, object, part, rows }
@@ -186,5 +195,17 @@ fn in_segments(
         addresses_of: &|scope, rows| Ok(rows.iter().map(|&row| address(scope, row)).collect()),
         will_need: &|_, _| {},
     };
-    segments.run(reads, request, round)
+    let (mut found, passes) = with_waves(reads, || segments.begin(reads, request, round))?;
+    let mut request = request.clone();
+    for mut pass in passes {
+        let more = with_waves(reads, || segments.scan(reads, &request, round, &mut pass))?;
+        found.add(more, &mut request);
+    }
+    Ok(found)
+}
+
+/// Runs `compute` until the disk has brought all that it needs.
+fn with_waves<T>(reads: &Reads, mut compute: impl FnMut() -> Result<T>) -> Result<T> {
+    let run = reads.run(|| ready(compute()), |_| ready(Err(Error::Pending)));
+    run.now_or_never().expect("nothing here waits")
 }

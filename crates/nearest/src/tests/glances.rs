@@ -19,7 +19,7 @@ pub(super) fn listing(
     let ends = keep_best(&mut ranked, cells);
     let entry = |cell, key, plain| ListedCell { cell, key, plain, error: 0.0 };
     let mut listed = ranked.iter().map(|&(key, cell, plain)| entry(cell, key as f32, plain));
-    let blurred_cells = blurred.iter().flatten().map(|&cell| entry(cell, 0.0, 0.0));
+    let blurred_cells = blurred.iter().flat_map(Pass::cells).map(|&cell| entry(cell, 0.0, 0.0));
     Ok(CellListing {
         cells: listed.by_ref().take(cells).chain(blurred_cells).collect(),
         behind: listed.collect(),

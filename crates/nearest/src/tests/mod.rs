@@ -173,8 +173,9 @@ impl Ask<'_> {
                     round.for_segments(&held.iter().map(|scope| scope.segment).collect_vec());
                 let mut request = search.request().clone();
                 let (mut found, passes) = segments.begin(reads, &request, &round)?;
-                for cells in passes.iter().flat_map(|pass| pass.chunks(self.pass_cells)) {
-                    found.add(segments.scan(reads, &request, &round, cells)?, &mut request);
+                for cells in passes.iter().flat_map(|pass| pass.cells().chunks(self.pass_cells)) {
+                    let mut pass = Pass::of(cells.to_vec());
+                    found.add(segments.scan(reads, &request, &round, &mut pass)?, &mut request);
                 }
                 Ok(found)
             }))?;

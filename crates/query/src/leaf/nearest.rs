@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::filter::Pick;
 use lakepin_segment::vector::{self, CellId, Request, ScanRound, Segments, VectorPart};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::matching::{self, DistinctValues};
@@ -77,16 +78,17 @@ impl Leaf<'_> {
         if matches!(round, ScanRound::Rank { .. }) && round.is_short() && !passes.is_empty() {
             session.ahead.foresee(field, found.ranked_cells().collect());
         }
-        for (index, cells) in passes.iter().enumerate() {
+        for (index, pass) in passes.into_iter().map(Mutex::new).enumerate() {
             if index > 0 {
                 // All passes together may not fit in memory, and a warm one never waits.
                 session.let_go(self.searcher);
                 tokio::task::yield_now().await;
             }
             let reads = &session.reads;
-            let scan = |segments: &Segments| segments.scan(reads, &request, round, cells);
-            let pass = || with_segments(reads, &scopes, field, distinct_by, scan);
-            let more = self.drive(&session, pass, drop).await?;
+            let scan =
+                |segments: &Segments| segments.scan(reads, &request, round, &mut pass.lock());
+            let go_on = || with_segments(reads, &scopes, field, distinct_by, scan);
+            let more = self.drive(&session, go_on, drop).await?;
             found.add(more, &mut request);
         }
         if !ahead.is_empty() {

@@ -70,6 +70,7 @@ pub use query::hoped_cosine;
 pub use ranking::{Effort, Ends, KeyedCell, by_key, keep_best};
 pub use resident::FirstLayer;
 pub use rounds::{CellId, Open, Request, RoundFindings, ScanRound, Yield};
+pub use scan::Pass;
 pub use segments::{Segments, VectorScope};
 pub use stretches::{CellOutline, MarkedPiece, Stretch, residual};
 pub use surrounding::Move;

@@ -65,11 +65,48 @@ struct Contender {
     estimate: Estimate,
 }
 
+/// Cells that take one wave at most. A scan that lacks a block ends, and is called again after the wave. Most cells
+/// need none, so it keeps what those held, and only goes through the others again.
+///
+/// All scans of one pass must have the same segments, request and round.
+#[derive(Default)]
+pub struct Pass {
+    /// Those that are not dealt with, in ascending order.
+    pub(super) cells: Vec<CellId>,
+    /// What the others held.
+    contenders: Vec<Contender>,
+    glimpses: Vec<Glimpse>,
+    yields: Vec<Yield>,
+    scored: ScoredSigns,
+}
+
+impl Pass {
+    /// That of some `cells`, which are in ascending order.
+    pub fn of(cells: Vec<CellId>) -> Self {
+        Self { cells, ..Self::default() }
+    }
+
+    /// Its cells that are still to be scanned.
+    pub fn cells(&self) -> &[CellId] {
+        &self.cells
+    }
+
+    /// Leaves only the `unfinished` cells to be scanned, and forgets what they have shown.
+    fn leave(&mut self, mut unfinished: Vec<CellId>) {
+        unfinished.sort_unstable();
+        let is_finished = |cell: CellId| unfinished.binary_search(&cell).is_err();
+        self.contenders.retain(|it| is_finished(it.cell));
+        self.glimpses.retain(|it| is_finished(it.cell));
+        self.yields.retain(|it| is_finished(it.cell));
+        self.cells = unfinished;
+    }
+}
+
 struct CellScan<'a> {
     query: &'a SegmentsQuery<'a>,
     reads: &'a Reads,
     signs: SignsScratch,
-    contenders: Vec<Contender>,
+    pass: &'a mut Pass,
     cuts: Cuts,
     /// How many contenders those left.
     cut_contenders: usize,
@@ -77,49 +114,45 @@ struct CellScan<'a> {
     bar: f64,
     /// Nor are those of these cells whose floors lie within that.
     again: (&'a [CellId], f64),
-    glimpses: Vec<Glimpse>,
     /// No row whose signs score above this is glimpsed.
     last_glimpse: f64,
-    yields: Vec<Yield>,
-    scored: ScoredSigns,
-    /// Once a block is missing, the scan only works out which further ones the wave should bring.
-    is_cold: bool,
+    /// The cells that may lack a block. Once there is one, the scan only works out what else the wave should bring.
+    unfinished: Vec<CellId>,
     /// Those of the second layer, each after the least floor of its rows.
     unread: Vec<(f64, &'a Visit<'a>, u32)>,
     arm: Vec<f32>,
     residual: Vec<f32>,
 }
 
-/// Scans `cells`, which are in ascending order, in one wave.
+/// Scans what is left of a `pass`, in one wave.
 pub(super) fn scan(
     reads: &Reads,
     query: &SegmentsQuery,
-    cells: &[CellId],
+    pass: &mut Pass,
     Bars { bar, again, earlier_bar, glances }: Bars,
 ) -> Result<RoundFindings> {
+    let visits = query.visits(&pass.cells);
+    pass.yields.reserve(visits.len());
     let mut scan = CellScan {
         query,
         reads,
         signs: SignsScratch::new(query.width),
-        contenders: Vec::new(),
+        pass,
         cuts: query.cuts(std::iter::empty()),
         cut_contenders: 0,
         bar: bar / query.published(1.0),
         again: (again, earlier_bar / query.published(1.0)),
-        glimpses: Vec::new(),
         last_glimpse: if glances {
             query.request.ceiling / query.published(1.0)
         } else {
             f64::NEG_INFINITY
         },
-        yields: Vec::with_capacity(cells.len()),
-        scored: ScoredSigns::default(),
-        is_cold: false,
+        unfinished: Vec::new(),
         unread: Vec::new(),
         arm: vec![0.0; query.width],
         residual: vec![0.0; query.width],
     };
-    let visits = query.visits(cells);
+    scan.update_cuts();
     let visits = best_first(&visits);
     let (mut done, mut rest) = (0, &visits[..]);
     while !rest.is_empty() {
@@ -172,7 +205,7 @@ impl<'a> CellScan<'a> {
                 rows_ahead += next.matches;
             }
             rows_ahead -= visit.matches;
-            self.scored.rows += u64::from(visit.matches);
+            self.pass.scored.rows += u64::from(visit.matches);
             let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
             let done =
                 self.again.0.binary_search(&cell).map_or(f64::NEG_INFINITY, |_| self.again.1);
@@ -186,16 +219,16 @@ impl<'a> CellScan<'a> {
                     }
                     if score <= self.last_glimpse {
                         let [score, margin] = [score, score - floor].map(|it| query.published(it));
-                        self.glimpses.push(Glimpse { cell, group, score, margin });
+                        self.pass.glimpses.push(Glimpse { cell, group, score, margin });
                     }
                 });
             let [best, floor, bound, hope] =
                 [best, floor, visit.bound, visit.hope].map(|it| query.published(it));
-            self.yields.push(Yield { cell, best, floor, bound, hope, noise });
+            self.pass.yields.push(Yield { cell, best, floor, bound, hope, noise });
         }
-        let last = Glimpse::keep_best(&mut self.glimpses, query.request.limit);
+        let last = Glimpse::keep_best(&mut self.pass.glimpses, query.request.limit);
         self.last_glimpse = self.last_glimpse.min(last / query.published(1.0));
-        if !self.is_cold {
+        if self.unfinished.is_empty() {
             match self.refine_survivors(&cells, &mut survivors) {
                 Err(Error::Pending) => {}
                 outcome => return outcome,
@@ -227,7 +260,7 @@ impl<'a> CellScan<'a> {
 
     /// Puts both layers of a cell in the next wave, with its rows' addresses.
     fn ask_for(&mut self, &Visit { target, cell, .. }: &Visit) {
-        self.is_cold = true;
+        self.unfinished.push(target.cell_id(cell));
         self.reads.hint(target.object, target.part.whole_cell(cell));
         let will_need = |rows| (self.query.segments.will_need)(target.scope, rows);
         target.order.cover(&target.places, target.part.places(cell), will_need);
@@ -268,13 +301,13 @@ impl<'a> CellScan<'a> {
             of_cells.for_each(|((visit, layer, _), rows)| self.refine(visit, layer, rows, &blocks));
             survivors.truncate(kept);
             // Any number of rows may tie, so the cuts are not made anew for each few more.
-            if self.contenders.len() > self.cut_contenders + self.cut_contenders / 16 {
+            if self.pass.contenders.len() > self.cut_contenders + self.cut_contenders / 16 {
                 self.update_cuts();
                 survivors.retain(|survivor| survivor.floor <= self.cuts.for_group(survivor.group));
             }
             count = count.saturating_mul(2);
         }
-        self.scored.blocks += blocks.len() as u64;
+        self.pass.scored.blocks += blocks.len() as u64;
         Ok(())
     }
 
@@ -318,44 +351,57 @@ impl<'a> CellScan<'a> {
             if estimate.bounds(WIDE).0 <= self.cuts.for_group(group) {
                 let (scope, row) =
                     (target.scope, target.order.number_at(visit.first_place() + index));
-                self.contenders.push(Contender { scope, cell: visit.id(), row, group, estimate });
+                self.pass.contenders.push(Contender {
+                    scope,
+                    cell: visit.id(),
+                    row,
+                    group,
+                    estimate,
+                });
             }
         }
     }
 
     fn update_cuts(&mut self) {
-        let uppers = self.contenders.iter().map(|row| (row.estimate.bounds(WIDE).1, row.group));
+        let uppers =
+            self.pass.contenders.iter().map(|row| (row.estimate.bounds(WIDE).1, row.group));
         self.cuts = self.query.cuts(uppers);
-        self.contenders.retain(|row| row.estimate.bounds(WIDE).0 <= self.cuts.for_group(row.group));
-        self.cut_contenders = self.contenders.len();
+        self.pass
+            .contenders
+            .retain(|row| row.estimate.bounds(WIDE).0 <= self.cuts.for_group(row.group));
+        self.cut_contenders = self.pass.contenders.len();
     }
 
     fn finish(mut self) -> Result<RoundFindings> {
         self.update_cuts();
         self.ask_disk();
-        let (query, contenders) = (self.query, &mut self.contenders);
+        let (query, contenders) = (self.query, &mut self.pass.contenders);
         contenders.sort_unstable_by_key(|row| (row.scope, row.row));
         let located = all(contenders.chunk_by(|a, b| a.scope == b.scope).map(|of_scope| {
             let rows = of_scope.iter().map(|row| row.row).collect_vec();
-            let addresses = (query.segments.addresses_of)(of_scope[0].scope, &rows)?;
-            Ok(of_scope.iter().zip(addresses))
-        }))?;
-        if self.is_cold {
-            return Err(Error::Pending);
-        }
-        let candidates = located.into_iter().flatten().map(|(contender, address)| {
-            let &Contender { cell, row, group, estimate, .. } = contender;
+            (query.segments.addresses_of)(of_scope[0].scope, &rows)
+        }));
+        let addresses = match located {
+            Ok(addresses) if self.unfinished.is_empty() => addresses,
+            Ok(_) | Err(Error::Pending) => {
+                self.pass.leave(self.unfinished);
+                return Err(Error::Pending);
+            }
+            Err(error) => return Err(error),
+        };
+        let Pass { contenders, glimpses, yields, scored, .. } = std::mem::take(self.pass);
+        let located = contenders.into_iter().zip(addresses.into_iter().flatten());
+        let candidates = located.map(|(Contender { cell, row, group, estimate, .. }, address)| {
             let estimate = query.published_estimate(estimate);
             Candidate { cell, row, address, group, estimate, caution: WIDE }
         });
-        let (candidates, scanned) = (candidates.collect(), self.yields.len() as u64);
-        let (yields, glimpses) = (self.yields, self.glimpses);
+        let (candidates, scanned) = (candidates.collect(), yields.len() as u64);
         Ok(RoundFindings {
             candidates,
             yields,
             glimpses,
             scanned,
-            scored: self.scored,
+            scored,
             ..RoundFindings::default()
         })
     }

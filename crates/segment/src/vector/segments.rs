@@ -7,7 +7,7 @@ use lakepin_blocks::{ObjectId, Reads, Result, all};
 
 use super::query::{RankableScope, SegmentsQuery};
 use super::rounds::{CellId, Request, RoundFindings, ScanRound};
-use super::scan::Bars;
+use super::scan::{Bars, Pass};
 use super::{VectorPart, ranking, scan};
 use crate::{Address, RowSet};
 
@@ -56,10 +56,11 @@ impl Segments<'_> {
         reads: &Reads,
         request: &Request,
         round: &ScanRound,
-    ) -> Result<(RoundFindings, Vec<Vec<CellId>>)> {
+    ) -> Result<(RoundFindings, Vec<Pass>)> {
         let mut found = RoundFindings::default();
+        let passes = |cells: &[CellId]| self.passes(cells).into_iter().map(Pass::of).collect();
         let cells = match round {
-            ScanRound::Scan { cells, .. } => return Ok((found, self.passes(cells))),
+            ScanRound::Scan { cells, .. } => return Ok((found, passes(cells))),
             ScanRound::ScanAll => {
                 let query = SegmentsQuery::new(reads, request, self, 0..self.scopes.len())?;
                 query.targets.iter().flat_map(RankableScope::matching_cells).collect()
@@ -101,18 +102,18 @@ impl Segments<'_> {
                 quick
             }
         };
-        Ok((found, self.passes(&cells)))
+        Ok((found, passes(&cells)))
     }
 
-    /// Scans the cells of one pass of `round`, in one wave.
+    /// Scans one `pass` of `round`, in one wave. After that wave it goes on from where it was.
     pub fn scan(
         &self,
         reads: &Reads,
         request: &Request,
         round: &ScanRound,
-        cells: &[CellId],
+        pass: &mut Pass,
     ) -> Result<RoundFindings> {
-        let segments = cells.iter().map(|cell| cell.segment).dedup();
+        let segments = pass.cells.iter().map(|cell| cell.segment).dedup();
         let scopes = segments.filter_map(|segment| self.scope_of(segment));
         let mut query = SegmentsQuery::new(reads, request, self, scopes)?;
         if let &ScanRound::Scan {
@@ -120,10 +121,10 @@ impl Segments<'_> {
         } = round
         {
             (query.has_wide_margin, query.late_key) = (is_close, late_key);
-            return scan::scan(reads, &query, cells, Bars { bar, again, earlier_bar, glances });
+            return scan::scan(reads, &query, pass, Bars { bar, again, earlier_bar, glances });
         }
         (query.is_whole, query.has_wide_margin) = (true, true);
-        Ok(RoundFindings { yields: Vec::new(), ..scan::scan(reads, &query, cells, Bars::NONE)? })
+        Ok(RoundFindings { yields: Vec::new(), ..scan::scan(reads, &query, pass, Bars::NONE)? })
     }
 
     /// Carries out a whole round. Under a cold cache, all its passes stay in memory.
@@ -135,8 +136,8 @@ impl Segments<'_> {
     ) -> Result<RoundFindings> {
         let (mut found, passes) = self.begin(reads, request, round)?;
         let mut request = request.clone();
-        for cells in passes {
-            let more = self.scan(reads, &request, round, &cells)?;
+        for mut pass in passes {
+            let more = self.scan(reads, &request, round, &mut pass)?;
             found.add(more, &mut request);
         }
         Ok(found)

@@ -73,7 +73,7 @@ impl Segments<'_> {
     ) -> Result<Vec<Vec<CellId>>> {
         let Some(query) = sweep.queries.first() else { return Ok(Vec::new()) };
         let passes = self.begin(reads, &sweep.request(query), &ScanRound::ScanAll)?.1;
-        let cells = passes.into_iter().flatten().filter(takes).collect_vec();
+        let cells = passes.into_iter().flat_map(|pass| pass.cells).filter(takes).collect_vec();
         Ok(self.passes(&cells))
     }
 
