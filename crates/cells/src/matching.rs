@@ -12,14 +12,13 @@ use lakepin_segment::{RowSet, Set};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{Bitmap, MatchingEntries, has_bit};
+use crate::labels::MOST_BLOCKS;
 use crate::set_store::SetStore;
 use crate::sets::{SetKind, StoredSet};
 use crate::shard::Shard;
 use crate::supplement::ShardSupplement;
 
-/// The most blocks that one test reads, unless it is of a subquery. Beyond that, every entry passes it.
-const MOST_BLOCKS: usize = 128;
-/// A set that has more of the entries rules out too few to be worth its bitmap.
+/// A set that has more of the entries is common.
 const COMMON_SHARE: f64 = 0.8;
 
 /// What a ranking of cells is for.
@@ -103,7 +102,7 @@ impl HoldingEntries {
     /// The entries of `bits`, which have so many such `rows`. A cell usually has `cell_rows`.
     fn new(shard: &Shard, bits: Bitmap, rows: f32, cell_rows: f32) -> Self {
         let row_share = (rows / (bits.count.max(1) as f32 * cell_rows)).min(1.0);
-        let is_common = f64::from(bits.count) > COMMON_SHARE * f64::from(shard.entries());
+        let is_common = shard.is_common(bits.count);
         Self {
             entries: if is_common { MatchingEntries::ALL } else { MatchingEntries::compact(bits) },
             row_share,
@@ -237,6 +236,11 @@ impl Shard {
                 let known = shard.union(sets.keyed.get(reads, sets.object, &key)?.as_slice())?;
                 Ok(RowSet::all(shard.entries()).and_not(&RowSet::from_words(known)))
             });
+        let least = labels.least_with(reads, sets.object, keys)?;
+        if let Some(count) = least.filter(|count| self.is_common(*count)) {
+            let row_share = (labels.rows_with(keys, count) / (count as f32 * cell_rows)).min(1.0);
+            return Ok(HoldingEntries { entries: MatchingEntries::ALL, row_share });
+        }
         let most_blocks = if keys.is_of_subquery() { usize::MAX } else { MOST_BLOCKS };
         let Some(listed) = labels.part.rows_with(reads, sets.object, keys, most_blocks)? else {
             return Ok(HoldingEntries::ALL);
@@ -245,6 +249,11 @@ impl Shard {
         let rows =
             labels.rows_with(keys, listed.len()) + (bits.count - listed.len()) as f32 * cell_rows;
         Ok(HoldingEntries::new(self, bits, rows, cell_rows))
+    }
+
+    /// Whether a set of so many `entries` rules out too few to be worth its bitmap.
+    fn is_common(&self, entries: u32) -> bool {
+        f64::from(entries) > COMMON_SHARE * f64::from(self.entries())
     }
 
     /// Its entries among `words`.

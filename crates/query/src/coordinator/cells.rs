@@ -1,6 +1,6 @@
 //! Carries the calls of a vector search to the segments and to the directory of cells.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
@@ -91,6 +91,8 @@ impl CellSearcher<'_> {
     ) -> Result<Vec<Candidate>> {
         let &SearchParties { field, ref matching, ref coverage } = holders;
         let mut search = Search::new(request, aim.background.clone(), coverage.clone());
+        // All rounds ask the same owners, which then have the query's sets in memory.
+        let routes = OnceLock::new();
         let mut may_read_ahead = !self.dispatch.rules.may_skip && !self.is_bulk;
         while let Some(SearchStep { round, inquiry }) = search.step() {
             let request = || search.request().clone();
@@ -124,7 +126,8 @@ impl CellSearcher<'_> {
                 let (filter, text) = (matching.filter.clone(), matching.text.clone());
                 let is_distinct = !distinct_by.is_empty();
                 let asked = CellSearch { filter, text, request: request(), is_distinct, inquiry };
-                self.list_cells(directory, &coverage.covered, asked.into()).await
+                let routes = routes.get_or_init(|| self.routes_to(directory));
+                self.list_cells(directory, routes, &coverage.covered, asked.into()).await
             };
             let (found, reports) = tokio::try_join!(of_segments, of_stripes)?;
             let found = match found {
@@ -140,18 +143,22 @@ impl CellSearcher<'_> {
         Ok(search.finish())
     }
 
+    fn routes_to(self, directory: &CellCoverage) -> StripeRoutes {
+        let placement = self.dispatch.version.placement(PartKind::Stripe);
+        let me = self.dispatch.node.cluster.me();
+        with_view(self.dispatch.node, |view| {
+            StripeRoutes::new(placement, &directory.copies, view, me)
+        })
+    }
+
     /// Each stripe's report on some `segments`, or none if a partial answer does without the directory.
     async fn list_cells(
         self,
         directory: &CellCoverage,
+        routes: &StripeRoutes,
         segments: &RowSet,
         search: Arc<CellSearch>,
     ) -> Result<Vec<StripeReport>> {
-        let placement = self.dispatch.version.placement(PartKind::Stripe);
-        let me = self.dispatch.node.cluster.me();
-        let routes = with_view(self.dispatch.node, |view| {
-            StripeRoutes::new(placement, &directory.copies, view, me)
-        });
         let only =
             (segments.len() < directory.segments.len()).then(|| segments.iter().collect_vec());
         let call = |stripes: &[u32], may_decline| Call::ListCells {
@@ -166,7 +173,7 @@ impl CellSearcher<'_> {
         let is_needed = !self.dispatch.rules.may_skip;
         match self
             .dispatch
-            .gather_light::<Vec<StripeReport>>(name, is_needed, &routes, &stripes, call)
+            .gather_light::<Vec<StripeReport>>(name, is_needed, routes, &stripes, call)
             .await
         {
             // In any other order, the hits could depend on who was asked.

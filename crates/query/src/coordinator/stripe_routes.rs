@@ -13,7 +13,7 @@ use lakepin_cluster::NodeId;
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::{Routes, View};
 
-/// The routes of one round. Its items are the stripes.
+/// The routes of one search. Its items are the stripes.
 pub struct StripeRoutes {
     placement: Arc<Placement>,
     /// Each stripe's first copy, and its route.

@@ -47,6 +47,14 @@ impl KeySet<'_> {
         matches!(self.0, KeySetForm::List(..))
     }
 
+    /// All other keys, unless it is a subquery's result.
+    pub fn others(self) -> Option<KeyRanges> {
+        match self.0 {
+            KeySetForm::Ranges(ranges) => Some(ranges.clone().complement()),
+            KeySetForm::List(..) => None,
+        }
+    }
+
     /// Whether it holds any key from `least` to `greatest`, inclusive.
     #[inline]
     pub fn overlaps(self, (least, greatest): &(Key, Key)) -> bool {

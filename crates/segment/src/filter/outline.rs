@@ -202,6 +202,11 @@ impl FilterPart {
         writer.finish(std::iter::empty())
     }
 
+    /// How many blocks may hold any of `keys`.
+    pub fn blocks_with(&self, keys: KeySet) -> usize {
+        self.stretches(keys).iter().map(|stretch| stretch.bins.len()).sum()
+    }
+
     /// The rows that have any of `keys`, unless finding them would read more than `most_blocks`.
     pub fn rows_with(
         &self,
@@ -210,8 +215,7 @@ impl FilterPart {
         keys: KeySet,
         most_blocks: usize,
     ) -> Result<Option<RowSet>> {
-        let stretches = self.stretches(keys);
-        if stretches.iter().map(|stretch| stretch.bins.len()).sum::<usize>() > most_blocks {
+        if self.blocks_with(keys) > most_blocks {
             return Ok(None);
         }
         self.rows_among(reads, object, keys).map(Some)
