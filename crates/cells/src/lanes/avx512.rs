@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::{Pod, cast};
 use lakepin_segment::vector::kernels::FlatRows;
 
-use super::{LANES, LaneScores, Lanes, Sixteen, fetch};
+use super::{LANES, LaneScores, Lanes, Sixteen, each, fetch};
 use crate::codes::Layer;
 use crate::lanes::probe::{CodeProbe, Pass, running_sums};
 use crate::lanes::tables::Avx512Tables;
@@ -158,58 +158,82 @@ unsafe fn add_pass(
     (picks, later): (&[Sixteen], &[Sixteen]),
     reads: &mut [LaneScores],
 ) {
-    let (quads, pair) = tables.as_chunks::<4>();
+    let start =
+        |pick: u32| codes.bytes.as_ptr().wrapping_add((pick as usize).wrapping_mul(codes.stride));
     for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
         if let Some(later) = later.get(index) {
             fetch(codes, later);
         }
         // SAFETY: the caller's promise.
         unsafe {
-            let mut totals = [_mm512_set1_epi32(-lift), _mm512_setzero_si512()];
-            for (index, quad) in quads.iter().enumerate() {
-                let words = transposed(codes, picks, 16 * index);
-                for word in 0..4 {
-                    add_word(&mut totals, words[word], &quad[word]);
-                }
+            // Codes that follow one another need one address, which leaves the registers to the sums.
+            if *picks == each(|lane| picks[0].wrapping_add(lane as u32)) {
+                let starts =
+                    each(|lane| start(picks[0]).wrapping_add(lane.wrapping_mul(codes.stride)));
+                add_sixteen(pass, (tables, lift), (&starts, codes.stride), read);
+            } else {
+                let starts = each(|lane| start(picks[lane]));
+                add_sixteen(pass, (tables, lift), (&starts, codes.stride), read);
             }
-            if let [first, second] = pair {
-                let words = transposed(codes, picks, 16 * quads.len());
-                add_word(&mut totals, words[0], first);
-                add_word(&mut totals, words[1], second);
-            }
-            read.ends = cast(transposed(codes, picks, codes.stride - 16));
-            pass.add(
-                32 * tables.len(),
-                cast(_mm512_add_epi32(totals[0], totals[1])),
-                &mut read.sums,
-            );
         }
+    }
+}
+
+/// # Safety
+/// As for [`add_pass`], of the codes of some `length` at these `starts`.
+#[inline(always)]
+unsafe fn add_sixteen(
+    pass: &Pass,
+    (tables, lift): (&[[__m512i; 2]], i32),
+    (starts, length): (&[*const u8; LANES], usize),
+    read: &mut LaneScores,
+) {
+    let (quads, pair) = tables.as_chunks::<4>();
+    // SAFETY: the caller's promise.
+    unsafe {
+        let mut totals = [_mm512_set1_epi32(-lift), _mm512_setzero_si512()];
+        for (index, quad) in quads.iter().enumerate() {
+            let words = transposed(starts, 16 * index);
+            for word in 0..4 {
+                add_word(&mut totals, words[word], &quad[word]);
+            }
+        }
+        if let [first, second] = pair {
+            let words = transposed(starts, 16 * quads.len());
+            add_word(&mut totals, words[0], first);
+            add_word(&mut totals, words[1], second);
+        }
+        read.ends = cast(transposed(starts, length - 16));
+        pass.add(32 * tables.len(), cast(_mm512_add_epi32(totals[0], totals[1])), &mut read.sums);
     }
 }
 
 /// The four words at `offset` of each of 16 codes, one word of all of them to a register.
 ///
 /// # Safety
-/// Each is there, and has 16 bytes from there on.
-#[inline]
-#[target_feature(enable = "avx512bw")]
-unsafe fn transposed(codes: FlatRows, picks: &Sixteen, offset: usize) -> [__m512i; 4] {
-    let start = |lane: usize| picks[lane] as usize * codes.stride + offset;
+/// The processor has the features of [`read`]. Each code has 16 bytes from there on.
+#[inline(always)]
+unsafe fn transposed(codes: &[*const u8; LANES], offset: usize) -> [__m512i; 4] {
     // SAFETY: the caller's promise.
-    let words = |lane| unsafe { _mm_loadu_si128(codes.bytes.as_ptr().add(start(lane)).cast()) };
-    let row = |at: usize| {
-        let row = _mm512_inserti32x4::<1>(_mm512_castsi128_si512(words(at)), words(4 + at));
-        _mm512_inserti32x4::<3>(_mm512_inserti32x4::<2>(row, words(8 + at)), words(12 + at))
-    };
-    let (a, b, c, d) = (row(0), row(1), row(2), row(3));
-    let low = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
-    let high = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
-    [
-        _mm512_unpacklo_epi64(low[0], low[1]),
-        _mm512_unpackhi_epi64(low[0], low[1]),
-        _mm512_unpacklo_epi64(high[0], high[1]),
-        _mm512_unpackhi_epi64(high[0], high[1]),
-    ]
+    unsafe {
+        let mut rows = [_mm512_setzero_si512(); 4];
+        for (at, row) in rows.iter_mut().enumerate() {
+            let words = |quarter: usize| codes[4 * quarter + at].add(offset).cast();
+            *row = _mm512_castsi128_si512(_mm_loadu_si128(words(0)));
+            *row = _mm512_inserti32x4::<1>(*row, _mm_loadu_si128(words(1)));
+            *row = _mm512_inserti32x4::<2>(*row, _mm_loadu_si128(words(2)));
+            *row = _mm512_inserti32x4::<3>(*row, _mm_loadu_si128(words(3)));
+        }
+        let [a, b, c, d] = rows;
+        let low = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
+        let high = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
+        [
+            _mm512_unpacklo_epi64(low[0], low[1]),
+            _mm512_unpackhi_epi64(low[0], low[1]),
+            _mm512_unpacklo_epi64(high[0], high[1]),
+            _mm512_unpackhi_epi64(high[0], high[1]),
+        ]
+    }
 }
 
 #[inline]
