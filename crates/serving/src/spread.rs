@@ -34,6 +34,8 @@ pub struct Spread {
     /// The node on each seat of each group, by seat. The last group may have empty seats.
     seated: Vec<Vec<NodeId>>,
     home_cores: f64,
+    /// Those of the index that it was made for.
+    bytes: u64,
     holds_two_copies: bool,
 }
 
@@ -53,7 +55,8 @@ impl Spread {
             Arc::ptr_eq(&it.members, members)
                 && (it.width(), it.holds_two_copies) == (home.len(), holds_two_copies)
         };
-        let new = || Arc::new(Self { holds_two_copies, ..Self::of(members, table, home, others) });
+        let new =
+            || Arc::new(Self { holds_two_copies, bytes, ..Self::of(members, table, home, others) });
         known.filter(holds).unwrap_or_else(new)
     }
 
@@ -83,6 +86,7 @@ impl Spread {
             seats: Arc::new(seats),
             seated,
             home_cores,
+            bytes: u64::MAX,
             holds_two_copies: true,
         }
     }
@@ -119,9 +123,8 @@ impl Spread {
         let serving = |(node, profile)| (node, Profile { stage: LifeStage::Serving, ..profile });
         let members = Arc::new(Members::from_iter(warm.map(serving)));
         let order = in_turns_of_zones(&members, self.table);
-        let width = if self.has_groups() { self.width().min(order.len()) } else { order.len() };
-        let (home, others) = order.split_at(width);
-        (width > 0 && members != self.members)
+        let (home, others) = order.split_at(width(&members, &order, self.bytes));
+        (!home.is_empty() && members != self.members)
             .then(|| Self::of(&members, self.table, home, others).into())
     }
 
@@ -171,7 +174,8 @@ fn in_turns_of_zones(members: &Members, table: ObjectId) -> Vec<usize> {
     ranked.sorted_by_key(|(turn, _)| *turn).map(|(_, node)| node).collect()
 }
 
-/// How many of the nodes, in this `order`, it takes to hold so many `bytes`.
+/// How many of the nodes, in this `order`, it takes to hold so many `bytes`. Each further node moves several
+/// nodes' shares, so a home grows in only four steps for each doubling.
 fn width(members: &Members, order: &[usize], bytes: u64) -> usize {
     let mut lacking_mib = bytes >> 20;
     let is_needed = |node: &&usize| {
@@ -182,7 +186,8 @@ fn width(members: &Members, order: &[usize], bytes: u64) -> usize {
         lacking_mib = lacking_mib.saturating_sub(room_mib);
         is_needed
     };
-    order.iter().take_while(is_needed).count().max(LEAST_WIDTH).min(order.len())
+    let needed = order.iter().take_while(is_needed).count().max(LEAST_WIDTH);
+    needed.next_multiple_of(1 << (needed.ilog2() - 2)).min(order.len())
 }
 
 /// Gives each of `nodes` the seat that ranks highest for it and is not full. So a node that comes or
@@ -220,13 +225,31 @@ mod tests {
     #[test]
     fn a_home_grows_with_the_bytes_and_has_as_many_nodes_in_each_zone() {
         for (nodes, bytes, width) in
-            [(4, 0, 4), (1000, GIB, 16), (1000, 60 * GIB, 30), (100, 900 * GIB, 100)]
+            [(4, 0, 4), (1000, GIB, 16), (1000, 60 * GIB, 32), (100, 900 * GIB, 100)]
         {
             let home = spread(0..nodes, bytes).home.clone();
             let zones = (0..width).counts_by(|node| home.profile(node).zone);
             assert_eq!(home.nodes().len(), width);
             assert!(zones.values().all(|count| *count <= width.div_ceil(3)));
         }
+    }
+
+    #[test]
+    fn a_table_that_doubles_widens_its_home_four_times() {
+        let widths = (64..=128).map(|gib| spread(0..1000, gib * GIB).width()).dedup();
+        assert_eq!(widths.collect_vec(), [32, 40, 48, 56, 64]);
+    }
+
+    /// H451.
+    #[test]
+    fn the_home_from_before_most_nodes_began_to_leave_is_the_one_that_the_table_had() {
+        let before = spread(0..24, GIB);
+        let staged = |(number, (node, it)): (usize, _)| {
+            (node, Profile { stage: [LifeStage::Serving, LifeStage::Leaving][number % 2], ..it })
+        };
+        let members = Arc::new(before.members.iter().enumerate().map(staged).collect());
+        let established = Spread::new(&members, before.table, GIB, None).established().unwrap();
+        assert_eq!(established.home.nodes(), before.home.nodes());
     }
 
     #[test]

@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{LifeStage, NodeCache, NodeId};
+use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
 use lakepin_serving::routing::Routes;
 use lakepin_version::SegmentEntry;
@@ -105,7 +106,6 @@ impl HeldParts {
         // When all nodes start, a copy that began again as a missed one would only take from the others.
         let (is_starting, cluster) = (self.starts_with_all(), &self.objects.peers.cluster);
         let is_joining = cluster.stage() == LifeStage::Joining;
-        let is_sought = |part| spare.get(&part).is_some_and(|calls| calls.is_recent(now));
         let roles = shares.filter_map(|stake| {
             let Stake { part, rank, tense, route, is_further_copy, is_receiver, takes_turns } =
                 stake;
@@ -128,8 +128,12 @@ impl HeldParts {
             };
             let is_next = || route.iter().take(rank).all(|node| cluster.is_suspect(*node));
             let role = Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next);
-            let role = Role::at_least_second(role, is_sought(id))?;
-            let urgency = urgency.of_copy(role, takes_turns || is_joining, is_sought(id));
+            let sought = spare.get(&id).filter(|it| it.is_recent(now)).and_then(|calls| {
+                let is_silent = route.iter().take(OWNERS).any(|node| cluster.is_suspect(*node));
+                calls.sought_role(rank, bytes, is_silent)
+            });
+            let role = role.into_iter().chain(sought).min()?;
+            let urgency = urgency.of_copy(role, takes_turns || is_joining, sought.is_some());
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -182,7 +186,7 @@ impl HeldParts {
         self.parts.iter().filter_map(move |&(ref part, role, urgency, _)| {
             let Part::Segment(entry) = part else { return None };
             let waits = urgency >= Urgency::Sought && self.lacks_planned(entry.segment);
-            (role != Role::HasCopy && !waits).then_some((entry, role))
+            (!role.is_third() && !waits).then_some((entry, role))
         })
     }
 
@@ -208,7 +212,8 @@ impl HeldParts {
                 *at
             });
             // It waits even if it is sought, or else an overload would copy it again and again.
-            let can_wait = (matches!(role, Role::StandsBy | Role::Replicates) && urgency.yields())
+            let can_wait = (matches!(role, Role::StandsBy | Role::Replicates | Role::Relieves)
+                && urgency.yields())
                 && displaced_at.is_some_and(|at| at.elapsed() < DISPLACED_FOR);
             if role == Role::HasCopy {
                 evicted.extend((granted == 0).then_some(object.id));
@@ -297,7 +302,8 @@ impl HeldParts {
         for &(ref part, role, urgency, _) in &self.parts {
             let objects = part.with_first_blocks().into_iter().map(|object| object.id);
             if objects.clone().all(|id| self.granted.contains(&id) || wanted.contains(&id))
-                || matches!(role, Role::Replicates | Role::HasCopy)
+                || role == Role::Replicates
+                || role.is_third()
                 || !self.pins.contains_key(&part.mount_key())
             {
                 continue;

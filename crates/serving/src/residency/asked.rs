@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use super::Role;
 use crate::placement::OWNERS;
 
 /// A part that a node has not been asked about for this long is being answered elsewhere.
@@ -75,6 +76,15 @@ impl Asked {
         rank == 0 || !self.was_cold || bytes as f64 * (rank + 1) as f64 / 2.0 <= copied
     }
 
+    /// The role that these calls, which an owner could answer too, give the node at `rank`. It is a second
+    /// owner at once if one `is_owner_silent`. Beside two that are only slow, the calls must outlast a copy.
+    pub fn sought_role(&self, rank: usize, bytes: u64, is_owner_silent: bool) -> Option<Role> {
+        match rank < OWNERS || is_owner_silent {
+            true => Some(Role::StandsBy),
+            false => self.is_worth_holding(rank, bytes).then_some(Role::Relieves),
+        }
+    }
+
     fn lasted(&self) -> Duration {
         self.last - self.first + WAVE
     }
@@ -118,6 +128,14 @@ mod tests {
             earlier = Some(asked);
         }
         assert_eq!(plans, [false, false, false, true]);
+    }
+
+    /// H450.
+    #[test]
+    fn one_call_beside_two_slow_owners_calls_for_no_third_copy() {
+        let (once, bytes) = (Asked::again(None, 1, Instant::now(), true), 750 << 20);
+        assert_eq!(once.sought_role(2, bytes, false), None);
+        assert_eq!(once.sought_role(2, bytes, true), Some(Role::StandsBy));
     }
 
     #[test]

@@ -77,7 +77,8 @@ impl Urgency {
     /// That of a copy for `role`. A second copy is spare, unless the node `is_counted_on` for it. That is
     /// so if it has turns at the part, or is joining: the next node may be stopped as soon as it is ready.
     pub fn of_copy(self, role: Role, is_counted_on: bool, is_sought: bool) -> Self {
-        match self == Self::Later && role == Role::StandsBy && !is_counted_on {
+        let is_spare = matches!(role, Role::StandsBy | Role::Relieves) && !is_counted_on;
+        match self == Self::Later && is_spare {
             true if is_sought => Self::Sought,
             true => Self::Spare,
             false => self,

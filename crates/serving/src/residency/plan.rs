@@ -35,6 +35,8 @@ pub enum Role {
     StandsBy,
     /// It will be the second owner of a merge that is announced.
     WillStandBy,
+    /// It is asked although an owner could answer, since both owners are slow. It gets only the room that is left over.
+    Relieves,
     /// It has a copy from earlier, which is of use if the owners fail.
     HasCopy,
 }
@@ -86,13 +88,13 @@ impl Role {
         match is_receiver && tense == Tense::New {
             true if is_next() => Some(Self::Answers),
             true if takes_turns => role.into_iter().chain([Self::JoinsIn]).min(),
-            receives => Self::at_least_second(role, receives),
+            receives => role.into_iter().chain(receives.then_some(Self::StandsBy)).min(),
         }
     }
 
-    /// A node's `role`, but at least a second owner's if it `acts_as_one`.
-    pub fn at_least_second(role: Option<Self>, acts_as_one: bool) -> Option<Self> {
-        role.into_iter().chain(acts_as_one.then_some(Self::StandsBy)).min()
+    /// Whether the part has two owners beside this node.
+    pub fn is_third(self) -> bool {
+        matches!(self, Self::Relieves | Self::HasCopy)
     }
 
     /// The role for a further copy of a part, which has owners of its own.
@@ -170,7 +172,7 @@ pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
         let of_columns = &mut of_columns[usize::from(role == Role::Answers)];
         let (taken, limit) = match (holding, role) {
             (Holding::PageMaps, _) => (&mut in_memory, budgets.page_maps),
-            (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
+            _ if role.is_third() => (&mut on_disk, disk(OTHERS_PERCENT)),
             (Holding::Columns, _) => {
                 let limit: u64 = on_disk + disk(COLUMNS_PERCENT) - *of_columns;
                 (&mut on_disk, limit.min(disk(PARTS_PERCENT)))
@@ -198,14 +200,15 @@ pub fn room_left(wants: &[Want], grants: &[u64], disk: u64) -> u64 {
 
 /// How much more disk the node would need for all that it owns, beside these `grants`.
 pub fn room_lacking(wants: &[Want], grants: &[u64]) -> u64 {
-    let is_owned = |it: &Want| !matches!(it.role, Role::Supplies | Role::HasCopy);
+    let is_owned = |it: &Want| it.role != Role::Supplies && !it.role.is_third();
     let owned =
         wants.iter().zip(grants).filter(|(it, _)| is_owned(it) && it.holding != Holding::PageMaps);
     owned.map(|(want, granted)| want.bytes - granted).sum()
 }
 
 /// The narrow columns that a node answers for come first. Spare ones come before spare parts, since
-/// they are an eighth of the bytes and take more CPU time to replace.
+/// they are an eighth of the bytes and take more CPU time to replace. A third copy displaces only
+/// another that is idle, or else slow hosts would keep all nodes copying.
 fn claim(want: &Want) -> impl Ord + use<> {
     let demand = match want.role {
         Role::StandsIn if want.is_held => 2 * want.calls_per_second as u64 + CHANCE_CALLS,
@@ -213,14 +216,11 @@ fn claim(want: &Want) -> impl Ord + use<> {
         _ => 0,
     };
     let is_part = want.holding == Holding::Part;
-    (
-        !want.is_answered_columns(),
-        want.role,
-        is_part,
-        Reverse(demand),
-        !want.is_in_use,
-        !want.is_held,
-    )
+    let (role, is_in_use) = match want.role {
+        Role::Relieves => (Role::HasCopy, true),
+        role => (role, want.is_in_use),
+    };
+    (!want.is_answered_columns(), role, is_part, Reverse(demand), !is_in_use, !want.is_held)
 }
 
 #[cfg(test)]
@@ -269,6 +269,20 @@ mod tests {
         };
         assert_eq!(plan(&[part(false, true), part(true, false)], BUDGETS), [0, 600]);
         assert_eq!(plan(&[part(true, false), part(true, true)], BUDGETS), [0, 600]);
+    }
+
+    /// H450.
+    #[test]
+    fn a_third_copy_displaces_no_second_one_and_no_third_one_that_is_in_use() {
+        let sought = want(Holding::Part, Role::Relieves, 600);
+        let beside = |role, is_in_use, is_held| {
+            let other = Want { is_in_use, is_held, ..want(Holding::Part, role, 600) };
+            plan(&[sought, other], BUDGETS)
+        };
+        assert_eq!(beside(Role::StandsBy, false, false), [0, 600]);
+        assert_eq!(beside(Role::WillStandBy, false, false), [0, 600]);
+        assert_eq!(beside(Role::HasCopy, true, true), [0, 600]);
+        assert_eq!(beside(Role::HasCopy, false, true), [600, 0]);
     }
 
     #[test]

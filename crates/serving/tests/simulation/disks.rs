@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lakepin_cluster::LifeStage;
+use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::*;
 
 use crate::queries::Request;
@@ -154,7 +155,11 @@ impl World {
                 let bytes = self.table.sizes[segment as usize];
                 let spared = it.disk.spared.get(&segment);
                 let is_in_use = asked.is_some() || spared.is_some_and(|it| !it.was_cold);
-                let is_sought = spared.is_some_and(|it| it.is_recent(now));
+                let sought = spared.filter(|it| it.is_recent(now)).and_then(|calls| {
+                    let mut owners = layout.receivers(segment).take(OWNERS);
+                    let is_silent = owners.any(|peer| it.owed_since.contains_key(&index(peer)));
+                    calls.sought_role(rank, bytes, is_silent)
+                });
                 let calls_per_second = asked.map_or(0.0, |it| it.calls_per_second(now));
                 let asked =
                     asked.filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
@@ -165,7 +170,7 @@ impl World {
                 let want = |role| {
                     let is_counted_on = takes_turns || it.stage == LifeStage::Joining;
                     let want = Want { holding, role, bytes, is_in_use, calls_per_second, is_held };
-                    (segment, want, urgency.of_copy(role, is_counted_on, is_sought))
+                    (segment, want, urgency.of_copy(role, is_counted_on, sought.is_some()))
                 };
                 let tense = match tense == Tense::Current && next.is_some() {
                     true if is_new => Tense::New,
@@ -174,7 +179,7 @@ impl World {
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
                 let role = Role::of(rank, tense, asked.is_some(), has_copy);
-                let role = Role::at_least_second(role, is_sought);
+                let role = role.into_iter().chain(sought).min();
                 let is_next = || {
                     let mut before = layout.receivers(segment).take_while(|peer| *peer != id(node));
                     before.all(|peer| it.owed_since.contains_key(&index(peer)))
