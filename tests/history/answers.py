@@ -36,12 +36,38 @@ def require(holds, promise, what):
 
 def check_answer(scan, field_ids, exchange):
     """Raises `Violation`, or returns the recall if the ranking is approximate and whole."""
-    keys, scores = ranking(scan, exchange["request"])
-    *others, last = cuts(keys, exchange["request"].get("vector", {}).get("max_distance"))
+    request, answer = exchange["request"], exchange["answer"]
+    keys, scores = ranking(scan, request)
+    if "since" in request:
+        keys = new_since(scan.archive.scan(answer["since"]["id"]), scan, request, keys)
+    if "clips" in request:
+        keys = check_clips(scan, request["clips"], answer["hits"], ~np.isnan(keys))
+    *others, last = cuts(keys, request.get("vector", {}).get("max_distance"))
     for cut in others:
         with suppress(Violation):
             return check_ranking(scan, field_ids, exchange, cut, scores)
     return check_ranking(scan, field_ids, exchange, last, scores)
+
+
+def new_since(then, now, request, keys):
+    """`keys` without the rows whose key had a match `then`."""
+    limit, key = request.get("vector", {}).get("max_distance", np.inf), request["since"]["key"]
+    matched = set(then.keys(key, ranking(then, request)[0] <= limit))
+    rows = np.flatnonzero(~np.isnan(keys))
+    keys[rows[np.array([it in matched for it in now.keys(key, rows)], bool)]] = np.nan
+    return keys
+
+
+def check_clips(scan, search, hits, matches):
+    """Checks the hits' ends, and returns the keys by which the clips' first rows rank."""
+    clips, order = scan.clips(search, matches), scan.column(search["order"])
+    for hit in hits:
+        if (row := scan.row_at(hit["file"], hit["position"])) in clips:
+            true = {"start": order[row], "end": order[clips[row]]}
+            require(hit["clip"] == true, EXACT, "a clip has other ends")
+    keys = np.full(len(scan), np.nan)
+    keys[[*clips]] = scan.column(search["by"][0])[[*clips]]
+    return keys
 
 
 def cuts(keys, limit):
@@ -116,12 +142,15 @@ def ranking(scan, request):
         passes = passes & ~np.isnan(text)
     if "vector" in request:
         keys = score = scan.distances(request["vector"])
+    elif "sample" in request:
+        ranks = scan.archive.sample_ranks(request["sample"]["seed"])
+        keys, score = ranks[scan.column("frame_id")], None
     elif "order_by" in request:
         column, direction = request["order_by"].split()
         keys = np.nan_to_num(scan.column(column) * (-1 if direction == "DESC" else 1), nan=np.inf)
         score = None
     else:
-        keys, score = (0.0, None) if text is None else (-text, text)
+        keys, score = (0.0, None) if text is None or "clips" in request else (-text, text)
     return np.where(passes, keys, np.nan), {"score": score}
 
 
@@ -171,6 +200,11 @@ def check_totals(scan, request, answer, matches):
         require(dict(facet) == true, promise, "a facet is wrong")
         counts = [count for _, count in facet]
         require(counts == sorted(true.values(), reverse=True), EXACT, "a facet is out of order")
+    if "aggregates" in request:
+        true = Counter(model for model, _ in set(scan.keys(["model", "episode_id"], matches)))
+        groups = sorted(true, key=lambda model: (model is None, model))
+        true = [{"key": [model], "values": {"episodes": true[model]}} for model in groups]
+        require(answer["aggregates"] == true, EXACT, "a distinct count is wrong")
 
 
 def check_partial(scan, request, skipped, found, best):

@@ -28,6 +28,7 @@ from .recall import PROMISED_HITS, Recall
 from .record import Timeline, read
 from .rig import SPAWN
 from .scan import Archive
+from .sides import check_refusal_of_side, check_side, is_refused_for_side, side_choice, side_name
 from .uncommitted import ChoicesWithoutCommits
 from .writer import KEPT
 
@@ -135,11 +136,16 @@ class Checker:
         return self.reply(exchange, report)
 
     def reply(self, exchange, report):
+        if is_refused_for_side(exchange) and side_choice(exchange["request"]):
+            return check_refusal_of_side(self.choices, exchange)
         if exchange["status"] != 200:
             return self.choices.check_refusal(exchange)
+        check_side(self.choices, exchange)
         named = exchange["answer"]["snapshot"]
         report.oldest_seconds = max(report.oldest_seconds, self.choices.check(exchange))
         scan, field_ids = self.archive.scan(named["id"]), self.timeline.schemas[named["schema_id"]]
+        if "join" in exchange["request"]:
+            scan = self.archive.joined(named["id"], side_name(exchange["answer"])["id"])
         if (recall := check_answer(scan, field_ids, exchange)) is not None:
             for kind in self.kinds_of_recall(exchange):
                 report.recalls[kind].note(recall, exchange)

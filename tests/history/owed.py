@@ -3,6 +3,7 @@
 from math import inf
 
 from .answers import DEADLINES, require
+from .sides import side_choice
 
 DEFAULT_DEADLINE_MS, WORTH_A_RETRY = 5000, {429, 503, 504}
 # A batch's query has two tries of 30 s, from when its turn comes.
@@ -52,7 +53,7 @@ class Owed:
         snapshot that may not be indexed yet. `at_least` one that has been served is owed."""
         wanted = exchange["request"].get("snapshot")
         served_at = self.served_at.get(wanted.get("at_least"), inf) if wanted else -inf
-        is_indexed = served_at < exchange["sent"]
+        is_indexed = served_at < exchange["sent"] and not side_choice(exchange["request"])
         has_time = deadline_of(exchange) >= DEFAULT_DEADLINE_MS / 1000
         return is_indexed and has_time and self.is_well(exchange)
 

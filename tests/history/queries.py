@@ -44,13 +44,15 @@ EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 class Queries:
     """`view` is the writer's: its latest snapshots, when `main` moved, and its newer frames."""
 
+    shares = SHARES
+
     def __init__(self, seed):
         self.random = random.Random(seed)
 
     def draw(self, view):
         """A kind, and a request of that kind with random options."""
         rng = self.random
-        [kind] = rng.choices(list(SHARES), SHARES.values())
+        [kind] = rng.choices(list(self.shares), self.shares.values())
         options = [
             (0.3, {"select": rng.choice([["frame_id"], ["stamp", "model"], ["embedding"], []])}),
             (0.1, {"limit": rng.choice([1, 3, 40])}),
@@ -183,9 +185,8 @@ def next_page(exchange):
         return None
     if "rank" in request or "distinct_by" in request:
         return None
-    earlier = exchange.get(
-        "earlier", {"snapshot": answer["snapshot"], "sent": exchange["sent"], "hits": []}
-    )
+    named = {name: answer[name] for name in answer.keys() & {"snapshot", "since", "side_snapshots"}}
+    earlier = exchange.get("earlier", named | {"sent": exchange["sent"], "hits": []})
     hits = earlier["hits"] + [[hit["file"], hit["position"]] for hit in answer["hits"]]
     return {
         "kind": "later page of vectors" if "vector" in request else "later page",

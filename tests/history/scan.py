@@ -7,14 +7,24 @@ from pathlib import Path
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from harness import words
+from harness.sample import hash_of
 
+from .features import ALIAS
 from .queries import examples_of
 from .record import read
-from .writer import DIMENSIONS, SCHEMA, by_field_id
+from .writer import DIMENSIONS, FILTER_COLUMNS, SCHEMA, by_field_id
 
 KEY = re.compile(r"frame_id = (\d+)")
+
+
+def passing(rows, sql):
+    with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
+        connection.register("rows", rows)
+        query = f"SELECT coalesce({sql}, false) AS passes FROM rows"
+        return connection.execute(query).fetchnumpy()["passes"]
 
 
 class Archive:
@@ -41,6 +51,8 @@ class Archive:
         self.column, self.passes = cache(self._column), cache(self._passes)
         self.occurrences = cache(self._occurrences)
         self.scan = lru_cache(128)(lambda snapshot: Scan(self, snapshot))
+        self.joined = lru_cache(16)(lambda snapshot, side: Joined(self, snapshot, side))
+        self.sample_ranks = cache(self._sample_ranks)
 
     def _tokenize(self, notes):
         split, self.term_ids = cache(words.tokens), {}
@@ -54,10 +66,13 @@ class Archive:
         return self.named[name].to_numpy()
 
     def _passes(self, sql):
-        with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
-            connection.register("rows", self.named)
-            query = f"SELECT coalesce({sql}, false) AS passes FROM rows"
-            return connection.execute(query).fetchnumpy()["passes"]
+        return passing(self.named, sql)
+
+    def _sample_ranks(self, seed):
+        """Each frame's place in the sample whose key is `frame_id`."""
+        frames = range(self.column("frame_id").max() + 1)
+        hashes = np.array([hash_of(seed, [frame]) for frame in frames], np.uint64)
+        return np.argsort(np.argsort(hashes))
 
     def _occurrences(self, *phrase):
         """How often each row holds these tokens in a row."""
@@ -102,6 +117,26 @@ class Scan:
             if not same:
                 return False
         return True
+
+    def keys(self, columns, rows):
+        """The values of `columns` in some `rows`, as tuples."""
+        return [*zip(*(self.column(name)[rows].tolist() for name in columns), strict=True)]
+
+    def clips(self, search, matches):
+        """The last row of each group's clip, by its first. No rows tie in `order`."""
+        [by], order = search["by"], self.column(search["order"])
+        rows = np.flatnonzero(matches)
+        rows = rows[np.lexsort([order[rows], self.column(by)[rows]])]
+        groups, (first_step, *steps) = self.column(by)[rows], search["steps"]
+        # For each row, the latest start of the steps so far that end with it.
+        starts = np.where(self.passes(first_step)[rows], np.arange(len(rows)), -1)
+        for step in steps:
+            before = np.append(-1, np.maximum.accumulate(starts))[:-1]
+            starts = np.where(self.passes(step)[rows], before, -1)
+        is_short = order[rows] - order[rows[starts]] <= search["within"]
+        ends = np.flatnonzero((starts >= 0) & (groups[starts] == groups) & is_short)
+        ends = ends[np.unique(groups[ends], return_index=True)[1]]
+        return dict(zip(rows[starts[ends]].tolist(), rows[ends].tolist(), strict=True))
 
     def passes(self, sql):
         if key := sql and KEY.fullmatch(sql):
@@ -152,3 +187,26 @@ class Scan:
             scores += rarity * counts * 2.2 / (counts + norms)
         matches = words.evaluate(tree, lambda phrase: count(*phrase) > 0)
         return np.where(present & matches, scores, np.nan)
+
+
+class Joined(Scan):
+    """One snapshot, in which each row also has the columns of its frame in a `side` snapshot."""
+
+    def __init__(self, archive, snapshot, side):
+        super().__init__(archive, snapshot)
+        own, other = archive.scan(snapshot), archive.scan(side)
+        frames = [pa.array(scan.column("frame_id")) for scan in [own, other]]
+        scalars = archive.named.select([*FILTER_COLUMNS, "stamp"])
+        partners = scalars.take(other.archived).take(pc.index_in(*frames))
+        self.rows = scalars.take(self.archived).append_column(ALIAS, partners.to_struct_array())
+        self.joined = {f"{ALIAS}.{name}": partners[name] for name in partners.column_names}
+        self.column = lambda it: self.joined[it].to_numpy() if it in self.joined else own.column(it)
+
+    def _passes(self, sql):
+        return passing(self.rows, sql)
+
+    def holds(self, row, field_ids, fields):
+        joined = fields.keys() & self.joined.keys()
+        own = {name: value for name, value in fields.items() if name not in joined}
+        are_same = all(fields[name] == self.joined[name][row].as_py() for name in joined)
+        return are_same and super().holds(row, field_ids, own)

@@ -20,6 +20,7 @@ from history.answers import (
     first,
     ranking,
 )
+from history.catalog import TABLE
 from history.check import (
     MOST_REFUSED,
     OWED_SAMPLE,
@@ -29,6 +30,7 @@ from history.check import (
     exchanges_in,
 )
 from history.choices import NAMED_WORK_ENDED, PIN_SECONDS, Choices
+from history.features import Features
 from history.owed import RECOVERY_SECONDS
 from history.queries import as_of, next_page
 from history.recall import RECALL_SAMPLE
@@ -59,7 +61,7 @@ def test_a_short_run_keeps_every_promise(checker, exchanges):
     assert len(exchanges) >= Settings.queries and len(checker.events["fault"]) == Settings.faults
     report = checker.conclude(checker.exchanges(exchanges))
     assert not report.unknown(), str(report)
-    assert report.ways["kept name"]
+    assert report.ways["kept name"] and report.kinds.keys() >= Features.shares.keys()
 
 
 @pytest.mark.own_cores(12)
@@ -70,7 +72,7 @@ def test_a_large_table_keeps_them_through_the_directories_and_quick_expiry(tmp_p
     assert not report.unknown(), str(report)
     ways = {"directory of cells", "BM25 in runs", "page after a compaction and its expiry"}
     assert report.ways.keys() >= ways | {"in a batch", "max_distance", "as_of"}
-    assert report.kinds.keys() >= {"several examples", "export", "repeat"}
+    assert report.kinds.keys() >= {"several examples", "export", "repeat", *Features.shares}
 
 
 class Plot:
@@ -103,7 +105,7 @@ class Plot:
 
 
 def is_fit(checker, exchange):
-    """Whether it has hits enough. A single query must also be from after the faults."""
+    """Whether it has hits enough. A query of a usual kind must also be from after the faults."""
     answer = exchange["answer"]
     if exchange["kind"] in ["export", "repeat"]:
         return "snapshot" not in exchange["request"] and len(answer.get("hits", [])) > 1
@@ -112,6 +114,9 @@ def is_fit(checker, exchange):
     if exchange["kind"] == "batch":
         is_plain = "snapshot" not in exchange["request"]
         return is_plain and len(answer) > 2 and all(line.get("hits") for line in answer[:2])
+    if exchange["kind"] in Features.shares:
+        is_exact = "vector" not in exchange["request"] and not answer["skipped"]
+        return is_exact and len(answer["hits"]) >= (2 if exchange["kind"] == "since" else 10)
     is_full = len(answer["hits"]) >= min(exchange["request"].get("limit", 10), 10)
     return is_full and exchange["sent"] > checker.calm_at
 
@@ -412,6 +417,79 @@ def a_repeat_that_is_refused_without_cause(plot):
     plot.fail("bad_request")
 
 
+@bug("elements", EXACT, "a hit does not match")
+def a_test_of_elements_that_is_ignored(plot):
+    plot.request["filter"] = f"NOT ({plot.request['filter']})"
+
+
+@bug("sample", EXACT, "other hits, or another order")
+def a_sample_that_ignores_its_seed(plot):
+    plot.request["sample"]["seed"] += 1
+
+
+@bug("distinct count", EXACT, "a distinct count is wrong")
+def an_episode_that_two_segments_count(plot):
+    plot.answer["aggregates"][0]["values"]["episodes"] += 1
+
+
+@bug("clips", EXACT, "a clip has other ends")
+def a_clip_that_ends_late(plot):
+    plot.hits[0]["clip"]["end"] += 1
+
+
+@bug("clips", EXACT, "other hits, or another order")
+def a_clip_that_is_passed_over(plot):
+    del plot.hits[0]
+    plot.request["limit"], plot.answer["next_cursor"] = len(plot.hits), "more"
+
+
+@bug("join", SNAPSHOT, "a field is not the snapshot's")
+def a_partner_of_another_version(plot):
+    plot.request["select"] = ["was.stamp"]
+    for hit in plot.hits:
+        hit["row"] = {"was.stamp": -1}
+
+
+@bug("join", SNAPSHOT, "not the snapshot asked for")
+def a_join_that_forgets_its_snapshot(plot):
+    plot.request["side_snapshots"] = {TABLE: {"exact": "1"}}
+
+
+@bug("since", EXACT, "a hit does not match")
+def old_rows_that_are_called_new(plot):
+    named = plot.named | {"schema_id": plot.timeline.snapshots[plot.named["id"]]["schema_id"]}
+    plot.request["since"]["snapshot"], plot.answer["since"] = {"exact": named["id"]}, named
+
+
+@bug("since", EXACT, "other hits, or another order")
+def a_new_row_that_is_passed_over(plot):
+    del plot.hits[0]
+    plot.request["limit"], plot.answer["next_cursor"] = len(plot.hits), "more"
+
+
+@bug("since", SNAPSHOT, "not the snapshot asked for")
+def since_another_snapshot(plot):
+    plot.request["since"]["snapshot"] = {"exact": plot.named["id"]}
+
+
+def refuse_since(plot, status, code, message):
+    """As if the answering snapshot had been named for both."""
+    plot.request["snapshot"] = plot.request["since"]["snapshot"] = {"exact": plot.named["id"]}
+    plot.exchange["sent"] = plot.exchange["done"] = plot.timeline.snapshots[plot.named["id"]]["at"]
+    plot.refuse(status, code)
+    plot.exchange["answer"]["error"]["message"] = f"since.snapshot: {message}"
+
+
+@bug("since", ERRORS, "an untrue bad_request")
+def an_ancestor_that_is_denied(plot):
+    refuse_since(plot, 400, "bad_request", "it is no ancestor")
+
+
+@bug("since", ERRORS, "an untrue snapshot_expired")
+def a_retained_ancestor_called_expired(plot):
+    refuse_since(plot, 410, "snapshot_expired", "it has expired")
+
+
 @pytest.mark.parametrize(("kind", "plant", "violation"), BUGS)
 def test_a_planted_bug_is_caught(checker, exchanges, kind, plant, violation):
     plot = Plot(checker, exchanges, kind)
@@ -494,7 +572,7 @@ def test_short_pages_that_miss_are_caught_among_many_right_ones(checker):
 
 @pytest.mark.parametrize("limit", [1, 3, 10])
 def test_one_missed_row_is_no_low_recall_however_it_is_paged(checker, limit):
-    """H400: it counted again on each later page, and as ten hits on a page of one."""
+    """B400: it counted again on each later page, and as ten hits on a page of one."""
     ranks = [range(1 + page * limit, 1 + (page + 1) * limit) for page in range(15)]
     pages = list(pages_with(checker, ranks))
     assert low_recalls(checker, pages) == {}
@@ -503,7 +581,7 @@ def test_one_missed_row_is_no_low_recall_however_it_is_paged(checker, limit):
 
 
 def test_a_recall_of_just_the_promise_is_enough(checker):
-    """H400: as floats, these pages added up to less."""
+    """B400: as floats, these pages added up to less."""
     [wrong], [right] = pages_with(checker, [range(1, 11)]), pages_with(checker, [range(10)])
     assert low_recalls(checker, [right] * 10 + [wrong] * 10) == {}
 

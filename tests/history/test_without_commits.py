@@ -6,6 +6,7 @@ from history.check import check, exchanges_in
 from history.record import Timeline, read
 from history.rig import FULL_HOLD_SECONDS
 from history.run import Settings, record
+from history.sides import is_refused_for_side
 from history.uncommitted import REMEDIES, SPARED_SECONDS
 
 pytestmark = pytest.mark.own_cores(4)
@@ -40,5 +41,6 @@ def test_an_expiry_that_spares_five_minutes_ends_no_work_on_the_head(tmp_path):
         for exchange in ended_by_expiry(tmp_path)
         if exchange["request"].get("snapshot", {}).keys() <= {"at_least"}
         and "original" not in exchange
+        and not is_refused_for_side(exchange)
     ]
     assert on_the_head == []

@@ -33,14 +33,24 @@ SCHEMA = pa.schema(
         "reviewed": pa.bool_(),
         "force": pa.float64(),
         "stamp": pa.int64(),
+        "contacts": pa.list_(pa.int32()),
     }
 )
-INDEX = ["--vector=embedding", "--text=notes", "--filter=frame_id,episode_id,model,reviewed,force"]
+FILTER_COLUMNS = ["frame_id", "episode_id", "model", "reviewed", "force", "contacts"]
+INDEX = ["--vector=embedding", "--text=notes", f"--filter={','.join(FILTER_COLUMNS)}"]
 LIVE_ROWS, FILE_ROWS, RETAINED_SECONDS = 5000, 200, 15
 
 
 def centre(episode):
     return np.random.default_rng(episode).normal(size=DIMENSIONS)
+
+
+def contacts(count, seed):
+    """Lists of up to four digits. Some lists and some elements are null."""
+    numbers = np.random.default_rng(seed)
+    digits = numbers.choice([*range(10), None], (count, 4)).tolist()
+    lengths = numbers.integers(-1, 5, count)
+    return [None if n < 0 else row[:n] for row, n in zip(digits, lengths, strict=True)]
 
 
 class Writer:
@@ -228,6 +238,7 @@ class Writer:
             "reviewed": holey((numbers.random(count) < 0.5).tolist()),
             "force": holey(numbers.normal(size=count).round(2)),
             "stamp": [self.stamp] * count,
+            "contacts": contacts(count, self.stamp),
         }
         remarks = [f"remark {self.stamp}"] * count
         schema = self.arrow_schema()
@@ -241,7 +252,7 @@ class Writer:
 
     def arrow_schema(self):
         fields = self.table.schema().as_arrow()
-        plain = {"embedding": SCHEMA.field("embedding").type}
+        plain = {name: SCHEMA.field(name).type for name in ["embedding", "contacts"]}
         return pa.schema({field.name: plain.get(field.name, field.type) for field in fields})
 
     def archived(self, file):
