@@ -140,7 +140,10 @@ impl Placement {
             };
             let staying = before_loss.as_ref().map(|it| {
                 let route = &it.parts[index].route;
-                still_warm(&route[..OWNERS.min(route.len())], &it.members)
+                let mut owners = still_warm(&route[..OWNERS.min(route.len())], &it.members);
+                // A node that was taken for lost may be heard of again while it leaves.
+                owners.retain(|node| !members.leaving().contains(&(*node as usize)));
+                owners
             });
             let survivors = staying.as_ref().map(Nodes::len);
             let mut route = staying.unwrap_or_default();

@@ -186,6 +186,44 @@ fn a_part_that_comes_during_a_loss_keeps_the_living_one_of_its_usual_owners() {
 }
 
 #[test]
+fn a_lost_node_that_is_heard_of_again_while_it_leaves_owns_nothing() {
+    let (all, items) = (members(4), equal_items(0, 40));
+    let before = Placement::new(&all, &items, None);
+    let during = Placement::new(&members(3), &items, Some(&before));
+    let leaves = |(node, profile): (NodeId, Profile)| match node == all.node(3) {
+        true => (node, Profile { stage: LifeStage::Leaving, ..profile }),
+        false => (node, profile),
+    };
+    let after = Placement::new(&Arc::new(all.iter().map(leaves).collect()), &items, Some(&during));
+    assert_eq!(owners_in(&after), owners_in(&during));
+}
+
+#[test]
+fn after_any_history_of_members_each_part_has_two_owners_that_stay() {
+    use LifeStage::{Joining, Leaving, Serving};
+    for seed in 0..2000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let all = zoned([&[4][..], &[2, 2], &[2, 2, 2], &[5, 1]][seed as usize % 4]);
+        let (mut stages, mut placement) = (vec![Some(Serving); all.nodes().len()], None);
+        for _ in 0..12 {
+            let changed = rng.usize(1..stages.len());
+            stages[changed] =
+                [None, None, Some(Joining), Some(Serving), Some(Leaving)][rng.usize(..5)];
+            let up = all.iter().zip(&stages).filter_map(|((node, profile), stage)| {
+                Some((node, Profile { stage: (*stage)?, ..profile }))
+            });
+            let (members, items) = (Arc::new(up.collect()), equal_items(0, rng.u64(8..16)));
+            let next = Placement::new(&members, &items, placement.as_ref());
+            for owners in owners_in(&next) {
+                let staying = owners.iter().filter(|node| members.contains(**node));
+                assert_eq!(staying.unique().count(), OWNERS.min(members.nodes().len()), "{seed}");
+            }
+            placement = Some(next);
+        }
+    }
+}
+
+#[test]
 fn no_node_owns_two_parts_while_many_own_none() {
     for members in [members(249), zoned(&[83; 3])] {
         assert!(place(&members, &equal_items(0, 68)).concat().iter().all_unique());
