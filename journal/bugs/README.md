@@ -352,6 +352,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B183](B183-wide-rows-are-fetched-twice.md): Wide rows are fetched twice (**open**)
 - [B188](B188-aggregates-counted-patterns-three-times.md): An aggregate counted its patterns three times
 - [B211](B211-groups-by-two-lists-miss-the-deadline.md): Groups by two lists with many values missed the deadline
+- [B402](B402-since-denied-an-ancestor.md): `since` said that an ancestor was none
 
 ## Repeats
 
@@ -462,6 +463,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B96](B96-a-starved-home-gets-no-replicas.md): A table on starved nodes got no replicas
 - [B102](B102-a-panic-while-stopping.md): A stopping node could log a panic
 - [B195](B195-the-greedy-client-is-not-named.md): `lakepin queries` does not name the greedy client
+- [H401](H401-a-lost-node-that-leaves.md): Placement panicked when a lost node was heard of again while it left
 
 ## Catalogs and stores
 
@@ -682,3 +684,4 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [B186](B186-the-docs-did-not-say-that-a-default-column-stays.md): The docs did not say that a default column stays first
 - [B222](B222-a-file-of-groups-records-no-query.md): The docs said that a Parquet file of groups records its query
 - [B231](B231-an-expected-failure-accepts-any-failure.md): An expected failure accepts nearly any failure
+- [B400](B400-one-missed-row-failed-a-history.md): One missed row could fail a history (a fault of the tests)

@@ -8,6 +8,8 @@ from history import faults
 
 pytestmark = pytest.mark.own_cores(2)
 
+SINCE_RELEASE = {"snapshot": {"ref": "release"}, "key": ["frame_id"]}
+
 
 @contextmanager
 def no_indexers(rig):
@@ -47,6 +49,36 @@ def test_at_least_outlives_history_that_expired_while_no_indexer_ran(rig):
     for snapshot in rig.writer.committed:
         assert rig.ask(0, snapshot={"at_least": snapshot})["snapshot"]["id"] == rig.writer.head
     assert rig.error_code(0, snapshot={"exact": rig.writer.committed[1]}) == "snapshot_expired"
+
+
+def commit_and_expire(rig):
+    """Leaves a gap in the table's history, before the parent of its head."""
+    for _ in range(3):
+        rig.writer.append()
+    rig.writer.expire(retained_seconds=0)
+    rig.writer.append()
+
+
+def test_since_knows_an_ancestor_whatever_has_become_of_the_later_history(rig):
+    rig.launch(nodes=1, commits=False)
+    commit_and_expire(rig)
+    rig.writer.tag("nightly")
+    rig.catch_up()
+    with no_indexers(rig):
+        commit_and_expire(rig)
+        assert rig.error_code(0, since=SINCE_RELEASE, snapshot={"ref": "nightly"}) is None
+
+
+def test_since_says_so_if_nothing_shows_the_history_between(rig):
+    rig.launch(nodes=1, commits=False)
+    with no_indexers(rig):
+        commit_and_expire(rig)
+        current = rig.writer.path_of(rig.writer.table.metadata_location)
+        for earlier in set(current.parent.glob("*.metadata.json")) - {current}:
+            earlier.unlink()
+    rig.catch_up()
+    error = rig.ask(0, since=SINCE_RELEASE)["error"]
+    assert error["code"] == "snapshot_expired" and "the history between" in error["message"]
 
 
 def test_two_planners_publish_only_whole_versions(rig):

@@ -42,9 +42,23 @@ def check_side(choices, exchange):
 def check_refusal_of_side(choices, exchange):
     """Returns its code."""
     side, error = of_side(exchange), exchange["answer"]["error"]
+    if error["code"] == "snapshot_expired" and "the history between" in error["message"]:
+        require(has_lost_history(choices, exchange), ERRORS, "an untrue snapshot_expired")
+        return error["code"]
     if error["code"] != "bad_request":
         return choices.check_refusal(side)
     lineages = map(choices.timeline.lineage, choices.named_by(exchange))
     is_true = not all(lineage.issuperset(choices.named_by(side)) for lineage in lineages)
     require(is_true and "is no ancestor" in error["message"], ERRORS, "an untrue bad_request")
     return error["code"]
+
+
+def has_lost_history(choices, exchange):
+    """Whether a snapshot has expired that lies between that of `since` and the answering one."""
+    lineage, done = choices.timeline.lineage, exchange["done"]
+    return "earlier" not in exchange and any(
+        choices.timeline.has_expired(between, done)
+        for now in choices.named_by(exchange)
+        for then in choices.named_by(of_side(exchange))
+        for between in lineage(now) - lineage(then)
+    )

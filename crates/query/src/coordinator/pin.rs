@@ -301,14 +301,18 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
         WantedSnapshot::AtLeast(id)
         | WantedSnapshot::Exact(id)
         | WantedSnapshot::Protected(id)
-        | WantedSnapshot::Line { from: id, .. } => {
+        | WantedSnapshot::Line { from: id, .. }
+        | WantedSnapshot::Descent { from: id, .. } => {
             format!("snapshot {id}")
         }
         WantedSnapshot::Ref(tag) => format!("the snapshot of ref `{tag}`"),
         WantedSnapshot::AsOf(_) => "the snapshot that was the head at that time".to_owned(),
     };
     Failure::from(match (resolution, wanted) {
-        (Unknown, WantedSnapshot::AtLeast(_) | WantedSnapshot::Line { .. }) => behind(format!(
+        (
+            Unknown,
+            WantedSnapshot::AtLeast(_) | WantedSnapshot::Line { .. } | WantedSnapshot::Descent { .. },
+        ) => behind(format!(
             "the catalog does not have {name} yet, or it expired before an indexer saw it"
         )),
         (Unknown, WantedSnapshot::Exact(_) | WantedSnapshot::Protected(_)) => ErrorCode::NotFound.because(format!(

@@ -73,7 +73,10 @@ pub async fn narrow(
     };
     let key: Vec<_> = since.key.iter().map(scalar).try_collect()?;
     let key = key.into_iter().unique().collect_vec();
-    check_ancestry(now, &then.source).await?;
+    // The first page has shown it, and the history between them may have expired since.
+    if query.request.cursor.is_none() {
+        check_ancestry(now, &then.source).await?;
+    }
     let are_new = loop {
         let comparison = Comparison { query, finder, now, then: &then.source, key: &key };
         let check = || planned_by(deadline, || comparison.check_columns(context));
@@ -98,7 +101,15 @@ async fn check_ancestry(now: &Source, then: &Source) -> Result<()> {
     let Some((from, to)) = ids else {
         return Err(bad("since", "the table has no snapshot").into());
     };
-    if now.view.descends_from(from) || now.table.has_line(from, to).await? {
+    if now.view.descends_from(from) {
+        return Ok(());
+    }
+    let has_line = now.table.has_line(from, to).await.map_err(|failure| match failure {
+        Failure::Query(error) => of_since(error).into(),
+        failure => failure,
+    });
+    if has_line? {
+        now.view.note_ancestor(from);
         return Ok(());
     }
     let cause = format!("snapshot {from} is no ancestor of snapshot {to}, which answers");

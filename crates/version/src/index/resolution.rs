@@ -25,6 +25,14 @@ pub enum WantedSnapshot {
     },
     /// What keeps this snapshot's files from expiry.
     Protected(i64),
+    /// The current version if the one snapshot descends from the other, wherever `main` leads, and
+    /// `Stranded` if it does not. Where the history between them is lost, it is answered as `AtLeast` is.
+    Descent {
+        /// The ancestor.
+        from: i64,
+        /// Its descendant, or itself.
+        to: i64,
+    },
 }
 
 /// What one state of a table says to a request for a snapshot.

@@ -83,6 +83,7 @@ fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Resolution 
             let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
             state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
         }
+        WantedSnapshot::Descent { from, to } => descent(state, lineage, *from, *to),
         WantedSnapshot::Ref(name) => {
             match tagged_snapshot(table, name).filter(|_| !is_our_name(name)) {
                 Some(id) => by_tag(index, lineage, id, index.served_tag(log, name)),
@@ -173,19 +174,26 @@ fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) ->
     }
     let left_behind = if was_on_main { Resolution::Abandoned } else { Resolution::Stranded };
     // It is not on the known part of `main`. Could it be further back, beyond a gap?
-    let Some(oldest) = main.iter().rev().find_map(|&ancestor| lineage.link(ancestor)) else {
-        return left_behind;
-    };
-    let is_ruled_out = (oldest.parent.is_none() && !oldest.may_be_orphan())
-        || link.sequence_number > oldest.sequence_number
-        || lineage.line(Some(id)).last() == main.last().copied();
+    let Some(oldest) = lineage.gap_before(&main, &link) else { return left_behind };
     // A table of format 1 has no sequence numbers, so only the snapshot's own line can rule that out.
     let is_unordered = oldest.sequence_number == 0;
     match lineage.log.link(oldest.id) {
-        _ if is_ruled_out => left_behind,
         Some(_) if is_unordered && lineage.is_untraced(id) => Resolution::Untraced,
         Some(_) => Resolution::Expired,
         None => Resolution::Untraced,
+    }
+}
+
+fn descent(state: &IndexState, lineage: Lineage<'_>, from: i64, to: i64) -> Resolution {
+    let line = lineage.line(Some(to)).take_while_inclusive(|&it| it != from).collect_vec();
+    if line.last() == Some(&from) {
+        return state.current.map_or(Resolution::Unknown, Resolution::Root);
+    }
+    let Some(link) = lineage.link(to).and(lineage.link(from)) else { return Resolution::Unknown };
+    match lineage.gap_before(&line, &link) {
+        None => Resolution::Stranded,
+        Some(_) if lineage.is_untraced(to) || lineage.is_untraced(from) => Resolution::Untraced,
+        Some(_) => Resolution::Expired,
     }
 }
 

@@ -40,6 +40,15 @@ impl Lineage<'_> {
         oldest.is_some_and(|it| self.log.any_link(it.id).is_none())
     }
 
+    /// The oldest link of a known `line`, if the snapshot of `link`, which is not on it, may lie beyond that.
+    pub fn gap_before(&self, line: &[i64], link: &SnapshotLink) -> Option<SnapshotLink> {
+        let oldest = line.iter().rev().find_map(|&ancestor| self.link(ancestor))?;
+        let is_ruled_out = (oldest.parent.is_none() && !oldest.may_be_orphan())
+            || link.sequence_number > oldest.sequence_number
+            || self.line(Some(link.id)).last() == line.last().copied();
+        (!is_ruled_out).then_some(oldest)
+    }
+
     /// The head of `main` at a time, if the log has a reign whose end this very table has seen.
     pub fn head_at(&self, at_ms: i64) -> Option<i64> {
         let is_then = |it: &Reign| (it.from_ms..it.until_ms).contains(&at_ms);

@@ -27,6 +27,7 @@ use self::store::StoreProbe;
 use super::knowledge::state::TableState;
 use super::links::Links;
 use super::observer::Observer;
+use crate::api::ErrorCode;
 use crate::failure::Result;
 use crate::mount::{Objects, Version};
 use crate::residency::{NodeShare, Residency};
@@ -113,7 +114,7 @@ impl FollowedTable {
         heard_at.is_none_or(|at| at.elapsed() > AWAY_AFTER) && !self.mounted.has(root)
     }
 
-    /// Whether the snapshot `from` is known to be an ancestor of the snapshot `to`.
+    /// Whether the snapshot `from` is an ancestor of the snapshot `to`. It fails if nothing shows that.
     pub async fn has_line(&self, from: i64, to: i64) -> Result<bool> {
         let metadata = self.observer.index().table.metadata;
         let parent_of = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
@@ -121,9 +122,17 @@ impl FollowedTable {
         if line.any(|id| id == from) {
             return Ok(true);
         }
-        // On `main`, the index's log also knows the snapshots that have expired.
-        let found = self.observer.resolve(&WantedSnapshot::Line { from, to }).await?;
-        Ok(matches!(found, Resolution::Root(_)))
+        // The index's log also knows the snapshots that have expired.
+        let lost = format!("the history between snapshots {from} and {to} has expired");
+        let refusal = match self.observer.resolve(&WantedSnapshot::Descent { from, to }).await? {
+            Resolution::Root(_) => return Ok(true),
+            Resolution::Stranded => return Ok(false),
+            Resolution::Expired => ErrorCode::SnapshotExpired.because(format!(
+                "{lost} before an indexer saw it, so nothing shows that the one descends from the other"
+            )),
+            _ => self.state.borrow().behind(format!("{lost}, and is not recovered yet")),
+        };
+        Err(refusal.into())
     }
 
     /// Reads the catalog and the index's state, and waits until no version that they have replaced is served.
