@@ -13,7 +13,7 @@ The later pages that ask for `explain` are a kind of only about 28 pages.
 | What was measured, on the same table of 160,000 rows | Result |
 |---|---|
 | Twelve runs of the test's history, with 18,871 vector answers | None failed. The lowest recall of a kind was 0.984, and no answer had missed more than two rows of ten or one of three |
-| Two runs with ten times the paging | None failed. Three pages of one hit in the second and one in the first had a recall of 0 |
+| Two runs with ten times the paging | None failed. Five pages of one hit had a recall of 0 |
 | 12,102 searches without faults, of up to 12 pages | First pages had 0.997 or more with a limit of 1, 3 or 10, and fifth pages 0.987 or more. With a limit of 1, 28 of 6,052 searches lost two to five pages |
 | About 9,000 searches with `distinct_by`, fusion or `max_distance` | None was under 0.9 |
 | 30,000 runs' later pages, drawn from those 12,102 searches | The old rule failed 27. One of those means ended in twelve nines, as did the failure's |
