@@ -1,10 +1,14 @@
 """With no indexer, nodes refuse before they would be stale, and nothing is lost."""
 
+import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
+import requests
 from harness import eventually
 from history import faults
+from history.catalog import TABLE
 
 pytestmark = pytest.mark.own_cores(2)
 
@@ -79,6 +83,29 @@ def test_since_says_so_if_nothing_shows_the_history_between(rig):
     rig.catch_up()
     error = rig.ask(0, since=SINCE_RELEASE)["error"]
     assert error["code"] == "snapshot_expired" and "the history between" in error["message"]
+
+
+def test_a_snapshot_that_expires_before_its_pin_fails_only_its_own_query_of_a_batch(rig):
+    rig.launch(nodes=1)
+    table, head = rig.writer.table, int(rig.writer.head)
+    # No query waits for a pin before the table records a version.
+    eventually(lambda: '"current":{' in "".join(table.refresh().properties.values()))
+    with no_indexers(rig):
+        rig.writer.append()
+        aside = {"exact": rig.writer.head}
+        table.manage_snapshots().set_current_snapshot(head).commit()
+    key = {"filter": "frame_id = 1"}
+    join = {"join": {"was": {"table": TABLE, "on": ["frame_id"]}}, "side_snapshots": {TABLE: aside}}
+    with ThreadPoolExecutor() as threads, rig.failing("catalog", fault="reset", methods=["POST"]):
+        eventually(lambda: "hits" in rig.ask(0, snapshot=aside, **key))
+        url = rig.search_urls[0].replace("/search", "/batch")
+        batch = threads.submit(requests.post, url, json={"queries": [key, key | join]})
+        asks = {"client": "node-0", "key": f"{aside['exact']}.read.wanted"}
+        eventually(lambda: rig.lake.store_stats(**asks)["requests"])
+        rig.writer.expire(retained_seconds=0)
+        lines = {it.get("index"): it for it in map(json.loads, batch.result().iter_lines())}
+    assert batch.result().ok, lines
+    assert len(lines[0]["hits"]) == 1 and lines[1]["error"]["code"] == "snapshot_expired"
 
 
 def test_two_planners_publish_only_whole_versions(rig):

@@ -45,7 +45,11 @@ pub async fn pin_for_one(
 ) -> Result<(), QueryError> {
     let mut named = Named::default();
     named.add(node, request, deadline).await?;
-    named.pin(node, searched, sides, deadline).await
+    named.pin(node, searched, sides, deadline).await?;
+    match &request.since {
+        Some(since) => Box::pin(sides.since(node, since, deadline)).await.map(drop),
+        None => Ok(()),
+    }
 }
 
 /// The tables that some queries read without choosing a snapshot.
@@ -90,10 +94,7 @@ impl Named {
         for table in self.tables {
             _ = sides.of(node, &table, searched, prolonged(deadline)).await;
         }
-        for side in sides.all().cloned().collect_vec() {
-            side.keep(prolonged(deadline)).await?;
-        }
-        Ok(())
+        sides.keep(|| prolonged(deadline)).await
     }
 }
 

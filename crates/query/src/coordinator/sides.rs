@@ -232,6 +232,18 @@ impl Sides {
         self.pinned.iter().flat_map(|it| &it.side)
     }
 
+    /// Has their snapshots kept for a stream. One that only some queries have chosen fails only those.
+    pub async fn keep(&mut self, deadline: impl Fn() -> Instant) -> SideOutcome<()> {
+        for PinnedSide { only_for, side, .. } in &mut self.pinned {
+            let Ok(pinned) = side else { continue };
+            match pinned.keep(deadline()).await {
+                Err(error) if only_for.is_some() => *side = Err(error),
+                kept => kept?,
+            }
+        }
+        Ok(())
+    }
+
     /// What a batch must remember: the versions for all its queries, and those that some chose for themselves.
     pub fn origins(&self) -> [Vec<SideOrigin>; 2] {
         [false, true].map(|is_own| {
