@@ -319,6 +319,10 @@ def test_both_clients_follow_each_match_once(lake, service, tmp_path):
     first, printed = head_of(table), tmp_path / "printed"
     flags = [f"--url={','.join(service.urls)}", f"--since={first}", "--since-key=frame_id"]
     flags += ["--filter=step < 99", "--follow", "--limit=4", "--format=jsonl"]
+
+    def has_printed(count):
+        return printed.read_text().count("\n") >= count
+
     with (
         printed.open("w") as output,
         lakepin.Client(service.urls) as client,
@@ -334,7 +338,8 @@ def test_both_clients_follow_each_match_once(lake, service, tmp_path):
                     writer.append(table, rows_of(range(start - 5, start + 10), seed=start))
                     writer.compact(table)
                     assert sorted(itertools.islice(followed, 10)) == [*range(start, start + 10)]
-            eventually(lambda: printed.read_text().count("\n") >= 30 or command.poll())
+                    # To a follower that passed over this round, both rows of a key would be new.
+                    eventually(lambda count=start - 30: has_printed(count) or command.poll())
         finally:
             command.terminate()
     rows = [json.loads(line)["row"] for line in printed.read_text().splitlines()]
