@@ -222,7 +222,8 @@ def is_covered(url: str) -> bool:
     """Whether the node serves a version whose directory lists all but the newest segments."""
     with suppress(OSError):
         status = json.loads(call(f"{url}/v1/tables/{TABLE}"))
-        return bool(status["uncovered_segments"] <= max(1, status["segments"] // 20))
+        segments: int = status["segments"]
+        return segments > 0 and status["uncovered_segments"] <= max(1, segments // 20)
     return False
 
 
