@@ -14,11 +14,11 @@ impl Stripe<'_> {
         let CellSearch { request, inquiry, .. } = search;
         self.check(request)?;
         let (matches, mut report) = (self.matches(reads, search)?, StripeReport::default());
-        let is_first = matches!(inquiry.marks, Some(OfMarks::Bearings { .. }));
-        if inquiry.cells > 0 || is_first {
+        let spreads = matches!(inquiry.marks, Some(OfMarks::Bearings { .. } | OfMarks::Spread));
+        if inquiry.cells > 0 || spreads {
             let mut meter = ();
             let scan = ShardScan::new(self, search, &matches, &mut meter);
-            if is_first {
+            if spreads {
                 report.spread = scan.spread();
             }
             report.listing = (inquiry.cells > 0).then(|| scan.list());
@@ -31,7 +31,7 @@ impl Stripe<'_> {
             Some(OfMarks::Probes(probes)) => {
                 report.probed = self.probe(request, &matches, probes)?
             }
-            None => {}
+            Some(OfMarks::Spread) | None => {}
         }
         Ok(report)
     }

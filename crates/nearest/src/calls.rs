@@ -37,6 +37,8 @@ pub enum OfMarks {
         /// The rotated centroid of the query's cell, if it is a row's.
         background: Option<Vec<f32>>,
     },
+    /// Nothing but a further [`spread`](StripeReport::spread).
+    Spread,
     /// What each of these finds.
     Probes(Vec<MarkProbe>),
 }

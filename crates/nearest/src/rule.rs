@@ -45,6 +45,8 @@ pub struct Rule {
     /// They refute the curve if that gave their best rows less than this chance together. So does any one cell that
     /// leans towards the query's scene.
     pub refuting_chance: f64,
+    /// One cell alone refutes it only if the closer look takes at most so many times as long as the scans so far.
+    pub hasty_look: f64,
     /// Gaps may depend on keys, as under a filter that passes only distant rows. So a search goes on
     /// while its later half has found more than so many of the winning cells, and a tenth of them.
     pub late_winners: f64,
@@ -126,6 +128,7 @@ impl Rule {
         reach_lead: 2.0,
         spread_cells: 48,
         refuting_chance: 1e-4,
+        hasty_look: 16.0,
         late_winners: 3.0,
         least_groups: 8.0,
         least_entries: 16.0,

@@ -11,7 +11,9 @@
 //!
 //! What the rest are expected to hold follows from a curve that is fitted to the best cells. It is put to the test
 //! on cells that the ranking would not have chosen: a *spread* from all depths of the table, and those whose marks
-//! lean towards the query's scene.
+//! lean towards the query's scene. The larger a table, the likelier is a freak among those, and the more a failed test
+//! costs. So where the closer look would take far longer than the search so far, one cell refutes nothing. If it is of the
+//! spread, the test is repeated on a larger one.
 //!
 //! The *closer look* stands in for the curve where that fails its test. It stands in for the marks where segments
 //! have none, where it takes less time than the probes that are needed, and where no probe would do. It ranks by their
@@ -19,6 +21,7 @@
 
 use std::mem::discriminant;
 
+use itertools::Itertools;
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, CellId, Request, RoundFindings, ScanRound};
 
@@ -43,6 +46,9 @@ pub(crate) struct Budget {
 
 pub(crate) const BUDGET: Budget =
     Budget { quick: MILLISECOND_BYTES, glanced_rows: 200_000_000, looks: true };
+/// A second test of the curve takes so many times the cells of the first. A kind of cell that showed once in that
+/// would show as many times, so a third as many may be freaks.
+const SECOND_TEST: usize = 9;
 
 /// What a search has read.
 #[derive(Debug, Clone, Copy, Default)]
@@ -85,6 +91,8 @@ pub struct Search {
     marks: Marks,
     /// Cells from all depths of the table, on which the ranking's curve of gaps is tested.
     spread: Vec<CellId>,
+    /// Whether that test has been repeated on more cells.
+    is_second_spread: bool,
     work: SearchWork,
 }
 
@@ -118,8 +126,19 @@ impl Search {
         let has_marks = !exhaustive && !coverage.covered.is_empty();
         let marks = if has_marks { Marks::Unasked(background) } else { Marks::Unused };
         let (segments, scans) = (coverage.segments.clone(), Scans::new(request));
-        let (step, ranking, spread, work) = Default::default();
-        let mut search = Self { rule, budget, coverage, step, scans, ranking, marks, spread, work };
+        let (step, ranking, spread, is_second_spread, work) = Default::default();
+        let mut search = Self {
+            rule,
+            budget,
+            coverage,
+            step,
+            scans,
+            ranking,
+            marks,
+            spread,
+            is_second_spread,
+            work,
+        };
         if limit > 0 {
             let way = if is_listed { RankingWay::Directory } else { RankingWay::Segments };
             let step = search.rank(way, cells, segments);
@@ -207,6 +226,10 @@ impl Search {
             reports.iter().flat_map(|it| &it.probed).map(|it| it.marks_read).sum::<u64>();
         match (asked, &mut self.marks) {
             (None, _) => {}
+            (Some(OfMarks::Spread), _) if !reports.is_empty() => {
+                let cells = reports.iter().flat_map(|it| &it.spread).chain(&self.spread);
+                self.spread = cells.copied().sorted_unstable().dedup().collect();
+            }
             (Some(OfMarks::Probes(probes)), Marks::Probed(trail)) if !reports.is_empty() => {
                 for probe in probes.into_iter().rev() {
                     trail.add(probe, reports.iter_mut().filter_map(|it| it.probed.pop()).collect());
@@ -305,8 +328,10 @@ impl Search {
             };
             return self.scan_cells(count, leads, None);
         }
-        if self.may_look() && self.is_curve_refuted(&evidence) {
-            return Some(self.look(self.ranking.open.clone()));
+        if self.may_look()
+            && let Some(step) = self.test_curve(&evidence)
+        {
+            return Some(step);
         }
         if verdict == NextMove::Stop {
             if let Some(step) = self.follow_marks(evidence.cut) {
@@ -355,15 +380,38 @@ impl Search {
         self.may_look() && (saves_work || trail.misses_inward_rows(cut))
     }
 
-    /// Whether cells that the ranking did not choose lean further than its curve of gaps allows, and far enough to
-    /// matter. The curve then says nothing of the cells that are left.
-    fn is_curve_refuted(&self, evidence: &Evidence) -> bool {
-        let Marks::Probed(trail) = &self.marks else { return false };
+    /// The step that is due if cells that the ranking did not choose lean further than its curve of gaps allows,
+    /// and far enough to matter. The curve then says nothing of the cells that are left.
+    fn test_curve(&mut self, evidence: &Evidence) -> Option<SearchStep> {
+        let Marks::Probed(trail) = &self.marks else { return None };
+        if self.is_second_spread && self.spread.iter().any(|it| self.is_due(it)) {
+            return self.scan_cells(0, Vec::new(), None);
+        }
         let leaning = self.ranking.leaning(&self.scans, evidence, &self.rule);
         let least = self.rule.refuting_chance;
         let spread = leaning.iter().filter(|it| self.spread.contains(&it.0)).map(|it| it.1);
-        chance_of_all(spread, self.spread.len()) < least
-            || leaning.iter().any(|&(cell, chance)| chance < least && trail.leans_to_scene(cell))
+        let spread = spread.sorted_by(f64::total_cmp).collect_vec();
+        let fails_without =
+            |freaks| chance_of_all(spread.iter().copied().skip(freaks), self.spread.len()) < least;
+        let to_scene = leaning.iter().filter(|it| it.1 < least && trail.leans_to_scene(it.0));
+        let spent = cost::scan(self.ranking.effort, self.work.cells as usize);
+        let freaks = usize::from(!self.look_beats(self.rule.hasty_look * spent));
+        if to_scene.count() > freaks
+            || fails_without(if self.is_second_spread { SECOND_TEST / 3 } else { freaks })
+        {
+            return Some(self.look(self.ranking.open.clone()));
+        }
+        (!self.is_second_spread && fails_without(0)).then(|| {
+            self.is_second_spread = true;
+            let rule = Rule { spread_cells: SECOND_TEST * self.rule.spread_cells, ..self.rule };
+            let inquiry = Inquiry { rule, ..self.inquiry(0, Some(OfMarks::Spread)) };
+            SearchStep { round: None, inquiry: Some(inquiry) }
+        })
+    }
+
+    /// Whether a `cell` may match, and is not scanned.
+    fn is_due(&self, cell: &CellId) -> bool {
+        self.ranking.open.contains(cell.segment) && !self.scans.has(cell)
     }
 
     /// The unscanned cells that may beat the `cut`, whatever their centroids say.
