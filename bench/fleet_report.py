@@ -23,7 +23,7 @@ SPENT_ON = {
     "host": ["steal"],
     "idle": ["idle"],
 }
-BYTES = ["sent", "received", "disk_read", "disk_written"]
+BYTES = ["sent", "disk_read", "disk_written"]
 
 
 def lines(file: Path) -> list[Json]:

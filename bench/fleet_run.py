@@ -242,7 +242,7 @@ if __name__ == "__main__":
         ("parallel-files", 3, "that a share writes at once"),
         ("indexer-memory", "8GiB", "of each indexer"),
         ("planner-lead", 5, "seconds by which the lasting indexers start earlier"),
-        ("cache-memory", "4GB", "of each node"),
+        ("cache-memory", "5GB", "of each node"),
         ("cache-disk", "24GB", "of each node"),
         ("name", "load", "of this load and its files. A further load needs another"),
         ("rate", 800, "queries a second"),

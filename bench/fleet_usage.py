@@ -39,7 +39,6 @@ def sample(home: Path) -> Json:
         "disk_read": sum(int(disk[2]) for disk in disks) * SECTOR_BYTES,
         "disk_written": sum(int(disk[6]) for disk in disks) * SECTOR_BYTES,
         "sent": sum(int((link / "tx_bytes").read_text()) for link in links),
-        "received": sum(int((link / "rx_bytes").read_text()) for link in links),
         "programs": programs,
     }
 

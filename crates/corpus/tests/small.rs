@@ -168,6 +168,13 @@ fn episodes_that_start_alike() {
     hold_with(flags, "resets", "^(new|mean of 20 rows)$", (510_000, 4600, 5.9));
 }
 
+/// H452. The rule is that of a table whose closer look takes seconds.
+#[test]
+fn a_larger_spread_refutes_the_curve_where_one_cell_may_not() {
+    let flags = "--rows=1000000 --seed=302 --queries=40 --rule=hasty_look=0";
+    hold_with(flags, "resets", "^new$", (435_000, 4060, 6.3));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
