@@ -291,8 +291,9 @@ def set_up(arguments: list[str]) -> None:
         setup.add_argument(f"--{name}", required=True, nargs="+")
     setup.add_argument("--per-machine", type=int, default=1, help="nodes on a query machine")
     setup.add_argument("--address", help="listen only here, as in a rehearsal on one machine")
-    HOME.mkdir(parents=True, exist_ok=True)
     fleet = Fleet(**vars(setup.parse_args(arguments)))
+    for folder in [HOME, Path(fleet.logs)]:
+        folder.mkdir(parents=True, exist_ok=True)
     (HOME / "fleet.json").write_text(json.dumps(asdict(fleet)))
 
 

@@ -456,6 +456,9 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H371](H371-empty-nodes-slow-queries.md): Nodes that start empty slow the cluster's queries (**open**)
 - [H372](H372-an-overload-while-nodes-leave.md): An overload while nodes leave is borne worse than before (**open**)
 - [H373](H373-many-nodes-collapse.md): Hundreds of nodes collapse at 800 queries a second (**open**)
+- [H450](H450-slow-hosts-breed-third-copies.md): Slow hosts kept all nodes making third copies
+- [H451](H451-a-commit-while-a-cluster-shrinks.md): A commit went ahead cold while a cluster shrank to its home
+- [H452](H452-one-freak-cell-costs-seconds.md): One freak cell sent a query through a billion rows
 - [B8](B8-dead-planner-and-unready-nodes.md): All nodes were unready after an outage of the store, and a wanted version waited for a dead planner
 - [B25](B25-idle-table-kept-the-disk.md): An idle table kept the disk from one in use
 - [B27](B27-status-hides-refusal.md): The status of a refused table showed no error
