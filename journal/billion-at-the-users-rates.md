@@ -45,7 +45,7 @@ That is worse than the run of aab598b0, where none failed at 400 a second. That 
 |---|---|---|
 | [One freak cell sent a query through the whole table](bugs/H452-one-freak-cell-costs-seconds.md) | 1.5% of the vector queries, at 2 to 12 CPU s. It was a fifth of the nodes' CPU time in one profile | Fixed |
 | [Slow hosts bred third copies](bugs/H450-slow-hosts-breed-third-copies.md) | 1 GB a second, even at 20 queries a second | Mostly fixed |
-| The home had 29 of the 32 nodes, and took in one more for each 8 GB of index | Each step left 80 to 90 GB to be copied, every three minutes | It grows in four steps for each doubling, so here it has all 32 |
+| The home had 30 of the 32 nodes, and takes in one more for each 8 GB of index, or every three minutes | Widening it for the directory left 81 GB to be copied. Under ingest 94 and 74 GB were missing at two moments, whose cause was not shown | It grows in four steps for each doubling, so here it has all 32 |
 | The manual's rule for memory left out 8 bytes a row | The signs needed 5 GB a node, and had 4 | Corrected |
 | `episode_id <> N` gathered every label of every shard | 260 of `rare-like`'s 320 ms | Fixed |
 | A scan called 24 to 29 nodes, where a side has 16 | Each unsteady node's parts scatter over the other side | Not changed |
