@@ -127,7 +127,8 @@ def test_create_tells_of_the_choice_in_two_lines(lake):
 def test_off_makes_one_commit_that_moves_and_frees_nothing(lake, is_rest):
     if is_rest:
         lake.enter_context(behind_rest(lake))
-    table, service = lake.create_table(NAME, frames(0, 10)), Service(lake, nodes=1)
+    table = lake.create_table(NAME, frames(0, 10))
+    service = Service(lake, nodes=1, LAKEPIN_HOLD_SECONDS="3600")
     service.index(table, *FRAME_INDEX)
     commits(lake, "on")
     first = table.refresh().metadata.current_snapshot_id
@@ -159,8 +160,15 @@ def test_off_makes_one_commit_that_moves_and_frees_nothing(lake, is_rest):
 
     commits(lake, "off", "--remove-guard")
     assert not our_tags(table)
+
+    # The command tags only the head. An indexer adds the overwritten snapshot, which it still holds.
+    stop(service.indexers[0])
     commits(lake, "on")
-    assert pins(table) == {table.metadata.current_snapshot_id}
+    head = table.refresh().metadata.current_snapshot_id
+    assert pins(table) == {head}
+    service.start_indexer(0)
+    eventually(lambda: pins(table) != {head})
+    assert pins(table) == {head, first}
 
 
 def test_a_tag_of_ours_that_is_released_after_off_stays_but_is_not_searched(lake):
