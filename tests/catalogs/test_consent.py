@@ -161,7 +161,7 @@ def test_off_makes_one_commit_that_moves_and_frees_nothing(lake, is_rest):
     commits(lake, "off", "--remove-guard")
     assert not our_tags(table)
 
-    # The command tags only the head. An indexer adds the overwritten snapshot, which it still holds.
+    # The command tags only the head. An indexer adds the overwritten snapshot that it holds.
     stop(service.indexers[0])
     commits(lake, "on")
     head = table.refresh().metadata.current_snapshot_id

@@ -11,6 +11,7 @@ from changes.catalogs import (
     are_all_there,
     await_a_look,
     await_record,
+    catalog_at,
     copy_catalog,
     indexed,
     point_at,
@@ -75,8 +76,8 @@ def test_a_glimpse_of_the_table_from_before_its_index_deletes_nothing(own_servic
 def test_a_table_of_format_1_is_not_followed_back_at_once(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service, properties={"format-version": "1"})
-    older = table.metadata_location
-    copy_catalog(lake, "catalog", "older")
+    copy = catalog_at(lake, copy_catalog(lake, "catalog", "older"))
+    older = copy.load_table(NAME).metadata_location
     head = writer.append(table, frames(300, 100))
     service.catch_up(table)
     copy_catalog(lake, "older", "catalog")
