@@ -15,4 +15,4 @@ The price is that `keep --release` no longer removes a tag after a drop. It refu
 
 **Test.** `tests/catalogs/test_consent_forgotten.py`, whose case was an expected failure before the fix. `test_last_tag.py` has the refusal.
 
-A model that had not written the change read its tests. Four in `test_last_tag.py` now lose lakepin's tags by an engine, in place of a drop, and keep their assertions but for one. No test now shows the notice that a release leaves a guard, or a release after an interrupted drop.
+A model that had not written the change read its tests. Four in `test_last_tag.py` now lose lakepin's tags by an engine, in place of a drop, and keep their assertions but for one. That left no test of the notice that a release leaves a guard, or of a release after an interrupted drop. `test_a_release_after_an_interrupted_drop_leaves_a_guard_and_tells_of_it` now has both.

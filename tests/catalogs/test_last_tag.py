@@ -10,7 +10,7 @@ from threading import Barrier
 import pyiceberg.table.update.snapshot
 import pytest
 from changes import writer
-from changes.catalogs import await_record, stop
+from changes.catalogs import await_record, point_at, stop
 from changes.checks import index_status, pins, refusal
 from harness import FRAME_INDEX, Service, eventually, frames
 from harness.relay import Relay
@@ -161,6 +161,25 @@ def test_a_release_after_a_drop_leaves_the_last_tag_and_says_how_to_remove_it(ow
     refused = own_lake.lakepin("keep", NAME, "paper", "--release", check=False)
     assert refused.returncode == 2 and "two tags of your own" in refused.stderr
     assert list(tags(table)) == ["paper"]
+
+
+def test_a_release_after_an_interrupted_drop_leaves_a_guard_and_tells_of_it(own_lake):
+    """L382. The consent lasts until the drop has made its commit."""
+    table = indexed_without_indexers(own_lake)
+    own_lake.lakepin("keep", NAME, "paper")
+    head = leave_a_gap(table)
+    lose_our_tags(table)
+    stamped = table.refresh().metadata_location
+    own_lake.lakepin("index", "drop", NAME, "--force")
+    point_at(table, stamped)
+    said = own_lake.lakepin("keep", NAME, "paper", "--release").stdout
+    (guard,) = (name for name in tags(table) if name.startswith("lakepin-head-"))
+    assert f"the tag {guard} stays" in said and f"index drop {NAME} --remove-guard" in said
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
+    assert writer.expire(table)
+    assert (
+        remove_guard(own_lake) == 0 and not tags(table) and "lakepin.index" not in table.properties
+    )
 
 
 def test_a_gap_counts_although_a_writers_totals_hide_the_earlier_files(own_lake, monkeypatch):
