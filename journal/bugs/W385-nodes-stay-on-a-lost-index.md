@@ -8,6 +8,6 @@
 
 **Fix.** It stands in only while the table has no other index. So a running process chooses the index that a new one would.
 
-**Twins.** Indexers follow an index by the same code, so one that was paused through the loss no longer writes the old index back over the new one. That has no test of its own.
+**Twins.** Indexers follow an index by the same code, so one that was paused through the loss no longer writes the old index back over the new one. A model that had not written the fix added a test of that.
 
 **Test.** `tests/changes/test_lost_index.py`.
