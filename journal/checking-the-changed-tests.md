@@ -96,3 +96,16 @@ It has a deadline of 300 ms on shared cores, so it can pass with no answer at al
 ## What was not checked
 
 The changes in `tests/client`, the new tests of features, and some of the smaller edits in `tests/changes` and `tests/formats` were seen only by their names. Iceberg's and DuckDB's sources were not read.
+
+## A later review
+
+A model that wrote none of them reviewed the fault tests that changed after this check. No bound, timeout or seed had changed.
+
+| Change | Verdict |
+|---|---|
+| `test_handover` counts the nodes with a deeper query, whose limit is 200 | Stricter |
+| The recorder drops one refused request, and consents again after a `bind` | A `bind` without the consent is no longer recorded |
+| The simulation's `the_same_holds_with_every_stream` was deleted once it no longer failed | **Less strict.** That is undone: it is back with the same streams, and must pass |
+
+One assertion was replaced after that review, in `test_off_makes_one_commit_that_moves_and_frees_nothing`. It had failed once in CI, since it demanded that only the head be tagged after `commits on`, while an indexer ran.
+That indexer rightly pins the overwritten snapshot that it still holds, and a pause of 3 s before the assertion made it fail on both catalogs, with that very snapshot. The test now stops the indexer and demands the head alone, and then starts it and demands exactly those two.

@@ -233,6 +233,13 @@ fn the_p99_after_recovery_is_within_its_bound_on_small_disks() {
     check_streams_of(9331, 137..187);
 }
 
+/// H74. The first of these streams used to miss, as about one in a thousand did.
+#[test]
+fn the_same_holds_with_every_stream() {
+    let check = |first: u32| check_streams_of(9331, first.into()..u64::from(first) + 60);
+    (1260..3000).into_par_iter().step_by(60).for_each(check);
+}
+
 /// Shows a limit. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.
 #[test]
 #[should_panic(expected = "over its bound")]
