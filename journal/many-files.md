@@ -58,6 +58,8 @@ With 20,000 files (`upserts --files 20000 --file-rows 20 --delete-files 50`), an
 
 ## Leaps
 
+The code now calls a leap a `StepwiseChange`.
+
 After that the planner still held all files in several cases. One of them is not rare at all: while 80M files are first indexed, millions more arrive, and the next transition held all of those.
 Now any difference that is too large is found by tasks, and applied in steps (`planner/way.rs`). Only the chosen options were built.
 

@@ -28,7 +28,10 @@ The calls and their order are the same as before. The time of a query was not me
 Most had one of two causes. A type or a constant lay in the module that used it most, above another that needed it too. Or one file held a type together with the algorithm that uses it.
 One was no accident: a probe keeps tables for each kind of processor, so `probe` became a part of `lanes`.
 
-The lint now exempts none. It later came to check every folder too. `scripts/circles.txt` lists the 23 circles that those had then, most of them between two files, and the lint refuses any other, or one that grows. The large ones are in `segment/src/vector` and `indexer/src/planner`.
+The lint now exempts none. It later came to check every folder too. `scripts/circles.txt` lists the 23 circles that those had then, most of them between two files, and the lint refuses any other, or one that grows. The large ones were in `segment/src/vector` and `indexer/src/planner`.
+
+The planner's had the usual causes, and four moves broke it. `Base` went down to the version that it wraps, and `Positions` to the tasks that return it. `Dispatcher`, which needs the key index, left `Tasks`, which the key index needs. A transition now sizes its tasks itself.
+Three of the planner's names were metaphors: `Herald` is now `SegmentAnnouncer`, `Lender` is `StagedSegments`, and `Leap` is `StepwiseChange`.
 
 ## Repeated code
 

@@ -11,4 +11,4 @@ So it also failed without a delete, if the lost segments had more files than one
 
 **Cost.** None.
 
-**Test.** `a_segment_that_is_lost_during_a_leap_is_built_again` in `crates/indexer` has both cases.
+**Test.** `a_segment_that_is_lost_during_a_stepwise_change_is_built_again` in `crates/indexer` has both cases.

@@ -336,8 +336,8 @@ impl Contents {
         Ok(())
     }
 
-    /// The same within a leap. The rows of a lost segment are missing until steps have read all
-    /// distrusted files again, so the weights are left to the leap's last check.
+    /// The same within a stepwise change. The rows of a lost segment are missing until steps have read all
+    /// distrusted files again, so the weights are left to its last check.
     pub fn check_coverage_so_far(&self) -> Result<()> {
         match self.inventory.distrusted().next() {
             Some(_) => self.check_files(),

@@ -12,9 +12,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::Backoff;
-use super::base::{Base, VersionTarget};
+use super::base::VersionTarget;
 use super::load::{VersionLoader, sound_root};
 use super::serve::{Handover, record};
+use super::version::Base;
 use super::widener::{Widener, base_for_head};
 use crate::Result;
 use crate::demand::Urgency;

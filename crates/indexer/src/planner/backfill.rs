@@ -14,12 +14,12 @@ use lakepin_version::{Index, Lacking, Root, VersionEntry, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::base::{Base, VersionTarget};
+use super::base::VersionTarget;
 use super::damage::SpoiledRoots;
 use super::left_out::LeftOut;
 use super::load::{VersionLoader, sound_header};
 use super::publish::Older;
-use super::version::Sealed;
+use super::version::{Base, Sealed};
 use crate::demand::Urgency;
 use crate::plan::history::{age_order, since};
 use crate::plan::shape::{AppliedDefinition, is_same_schema};

@@ -9,24 +9,13 @@ use lakepin_version::{Definition, VersionEntry, Versions};
 
 use super::load::VersionLoader;
 use super::reuse::can_reuse;
-use super::version::PlannedVersion;
+use super::version::{Base, PlannedVersion};
 use super::way::Way;
 use crate::machine::Machine;
 use crate::plan::history::lineage;
 use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
-use crate::work::TaskBatch;
 use crate::{Error, Result};
-
-/// What a transition starts from.
-#[derive(Clone)]
-pub struct Base {
-    /// The version, without what is damaged. Its inventory distrusts the files that have lost rows
-    /// or their page map.
-    pub version: PlannedVersion,
-    /// The work that it is made of, if it is not published.
-    pub batches: Vec<Arc<TaskBatch>>,
-}
 
 /// What a version is wanted for.
 #[derive(Clone)]

@@ -1,4 +1,4 @@
-//! Has tasks take the files that a leap loses out of a version.
+//! Has tasks take the files that a stepwise change loses out of a version.
 //!
 //! The planner gets only sums, and the lots that were touched. A segment that loses all its weight
 //! is dropped unread, and the proof of coverage then shows that nothing else was lost.

@@ -2,9 +2,10 @@
 
 use lakepin_version::Root;
 
-use super::base::{Base, VersionTarget};
+use super::base::VersionTarget;
+use super::dispatcher::Dispatcher;
 use super::reuse::distrust_emptied_files;
-use super::tasks::Dispatcher;
+use super::version::Base;
 use crate::Result;
 use crate::demand::Urgency;
 

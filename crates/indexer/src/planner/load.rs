@@ -11,11 +11,10 @@ use lakepin_version::{FileList, Root, SegmentEntry};
 use parking_lot::Mutex;
 
 use super::PARALLEL_READS;
-use super::base::Base;
+use super::dispatcher::Dispatcher;
 use super::keys::KeyIndex;
 use super::restore;
-use super::tasks::Dispatcher;
-use super::version::PlannedVersion;
+use super::version::{Base, PlannedVersion};
 use crate::Result;
 use crate::ledger_run::{FileRecord, Filed};
 use crate::plan::contents::{Contents, Dimensions};

@@ -8,8 +8,7 @@ use itertools::Itertools;
 use lakepin_segment::{Mask, RowSet};
 
 use super::PARALLEL_READS;
-use super::keys::Positions;
-use super::tasks::{KILL_TASK_ROWS, Tasks};
+use super::tasks::{KILL_TASK_ROWS, Positions, Tasks};
 use crate::Result;
 use crate::jobs::{Job, Kill, Killed, SegmentLayout};
 use crate::ledger_run::FileRecord;

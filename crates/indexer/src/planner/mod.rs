@@ -9,6 +9,7 @@
 //! `cleaner` deletes what none needs, and `upkeep` keeps the records.
 
 mod alter;
+mod announcer;
 mod audit;
 mod backfill;
 mod base;
@@ -21,8 +22,8 @@ mod coverer;
 mod damage;
 mod derive;
 mod dimensions;
+mod dispatcher;
 mod first;
-mod herald;
 mod keys;
 mod left_out;
 mod lists;
@@ -59,9 +60,9 @@ use self::alter::Alterer;
 use self::backfill::Backfiller;
 use self::cleaner::{Cleaner, Deletions};
 use self::damage::{Investigator, SpoiledRoots};
+use self::dispatcher::Dispatcher;
 use self::load::VersionLoader;
 use self::serve::HeadFollower;
-use self::tasks::Dispatcher;
 use crate::Result;
 use crate::demand::Urgency;
 use crate::site::Site;

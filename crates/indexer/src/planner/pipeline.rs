@@ -18,22 +18,22 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::base::{Base, blaming_expiry, manifests};
+use super::announcer::SegmentAnnouncer;
+use super::base::{blaming_expiry, manifests};
 use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
-use super::herald::Herald;
 use super::keys::{KeyIndex, KeyMerger, KeyReader};
 use super::left_out::LeftOut;
 use super::load::VersionLoader;
 use super::merger::Merger;
 use super::registrar::Registrar;
 use super::reuse::distrust_emptied_files;
-use super::staged::{Lender, versions_of};
+use super::staged::{StagedSegments, versions_of};
 use super::tasks::Tasks;
 use super::tidier::Tidier;
 use super::transition::Prepared;
-use super::version::{PlannedVersion, Sealed};
-use super::way::{Leap, Way};
+use super::version::{Base, PlannedVersion, Sealed};
+use super::way::{StepwiseChange, Way};
 use crate::demand::Urgency;
 use crate::machine::Machine;
 use crate::plan::contents::Contents;
@@ -75,7 +75,7 @@ pub struct Pipeline {
     /// Takes the versions, in order.
     pub output: tokio::sync::mpsc::UnboundedSender<Sealed>,
     /// Is told of their new segments beforehand.
-    pub herald: Herald,
+    pub announcer: SegmentAnnouncer,
 }
 
 struct Queued {
@@ -90,7 +90,7 @@ struct Queued {
 enum Ready {
     Prepared(Box<Prepared>),
     /// The next transition can only begin with the inventory that this one sends.
-    Leap(Box<Leap>, oneshot::Sender<Inventory>),
+    Stepwise(Box<StepwiseChange>, oneshot::Sender<Inventory>),
 }
 
 impl Pipeline {
@@ -155,7 +155,7 @@ impl Pipeline {
                     if is_following && !built.is_empty() {
                         return Ok(End::AfterQueue);
                     }
-                    way.borrow_from(Lender::new(self.loader.clone(), &passed, &built));
+                    way.borrow_from(StagedSegments::new(self.loader.clone(), &passed, &built));
                 }
                 let needed = if way.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
                 let has_room =
@@ -173,7 +173,7 @@ impl Pipeline {
                     &root,
                     (&recent, &keys),
                 );
-                let tasks = Tasks { finished: self.herald.next_list(), ..tasks };
+                let tasks = Tasks { finished: self.announcer.next_list(), ..tasks };
                 let (sender, target) = oneshot::channel();
                 let (tasks, ready) = begin(way, &keys, recent, tasks, sender).await?;
                 queue.unbounded_send(Queued { root, tasks, ready, was_head, _room }).ok();
@@ -222,12 +222,12 @@ impl Pipeline {
             tokio::select! {
                 next = ready.next() => {
                     let Some((ready, next)) = next else { return Ok(()) };
-                    let (base, mut leapt) = (&version.contents, None);
+                    let (base, mut inventory_wanted) = (&version.contents, None);
                     let contents = match ready?? {
                         Ready::Prepared(prepared) => prepared.apply(base, &next.tasks).await?,
-                        Ready::Leap(leap, sender) => {
-                            leapt = Some(sender);
-                            leap.take(base, &keys, next.tasks.clone()).await?
+                        Ready::Stepwise(change, sender) => {
+                            inventory_wanted = Some(sender);
+                            change.take(base, &keys, next.tasks.clone()).await?
                         }
                     };
                     version.advance(next.root, &self.shape, contents);
@@ -235,7 +235,7 @@ impl Pipeline {
                     let sequence_number = version.root.snapshot.map(|one| one.sequence_number);
                     tracing::debug!(sequence_number, "applied");
                     batches.push(next.tasks.batch);
-                    if let Some(sender) = leapt {
+                    if let Some(sender) = inventory_wanted {
                         latest.send_replace(version.contents.clone());
                         sender.send(version.contents.inventory.clone()).ok();
                     }
@@ -323,13 +323,13 @@ async fn begin(
 ) -> Result<(Tasks, AbortOnDropHandle<Result<Ready>>)> {
     let transition = match way {
         Way::Direct(transition) => transition,
-        Way::Leap(leap) => {
-            let ready = tokio::spawn(async { Ok(Ready::Leap(leap, target)) });
+        Way::Stepwise(change) => {
+            let ready = tokio::spawn(async { Ok(Ready::Stepwise(change, target)) });
             return Ok((tasks, AbortOnDropHandle::new(ready)));
         }
     };
     target.send(transition.target.clone()).ok();
-    let tasks = tasks.for_transition(&transition).await?;
+    let tasks = transition.size(tasks).await?;
     let (keys, own_tasks) = (keys.clone(), tasks.clone());
     let prepare = async move {
         Ok(Ready::Prepared(Box::new(transition.prepare(&keys, &recent, &own_tasks).await?)))

@@ -6,7 +6,7 @@ use lakepin_version::{Error as VersionError, Index, IndexState, Publication, Pub
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::herald::{ANNOUNCE_AFTER, Herald};
+use super::announcer::{ANNOUNCE_AFTER, SegmentAnnouncer};
 use super::load::sound_header;
 use super::version::Sealed;
 use crate::site::Site;
@@ -25,7 +25,7 @@ pub struct Older {
 pub struct Releaser<'a> {
     pub site: &'a Site,
     pub publisher: &'a Publisher,
-    pub herald: &'a Herald,
+    pub announcer: &'a SegmentAnnouncer,
 }
 
 impl Releaser<'_> {
@@ -101,7 +101,7 @@ impl Releaser<'_> {
         Box::pin(self.publisher.publish(publication))
     }
 
-    /// Publishes the `served` version again, if the herald has news for it.
+    /// Publishes the `served` version again, if the announcer has news for it.
     async fn announce(
         &self,
         served: &mut Option<Root>,
@@ -110,7 +110,7 @@ impl Releaser<'_> {
         // A publication would clear a recorded error.
         let may_stay =
             |it: &Root| self.publisher.may_serve(it) && self.site.state().error.is_none();
-        let root = served.as_ref().and_then(|it| self.herald.announcement(it)).filter(may_stay);
+        let root = served.as_ref().and_then(|it| self.announcer.announcement(it)).filter(may_stay);
         let Some(root) = root else { return Ok(()) };
         let current = Some(&root);
         let publication = Publication { current, replaces: *replaces, older: &[], repaired: &[] };

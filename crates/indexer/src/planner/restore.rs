@@ -9,7 +9,8 @@ use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::InventoryItem;
 use lakepin_version::{LedgerRun, Root, SegmentEntry};
 
-use super::tasks::{Dispatcher, KILL_TASK_ROWS, Tasks};
+use super::dispatcher::Dispatcher;
+use super::tasks::{KILL_TASK_ROWS, Tasks};
 use crate::Result;
 use crate::demand::Urgency;
 use crate::jobs::{Job, Overlap, SHARED_BYTES_A_FILE, SegmentLayout, Unshare};

@@ -11,12 +11,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::Backoff;
-use super::base::{Base, VersionTarget, blaming_expiry};
-use super::herald::Herald;
+use super::announcer::SegmentAnnouncer;
+use super::base::{VersionTarget, blaming_expiry};
 use super::left_out::LeftOut;
 use super::load::{VersionLoader, sound_header};
 use super::pipeline::Pipeline;
 use super::publish::{Older, Releaser};
+use super::version::Base;
 use super::widener::base_for_head;
 use crate::demand::Urgency;
 use crate::site::Site;
@@ -128,19 +129,20 @@ impl HeadFollower<'_> {
         let id = definition.id;
         let mut tables = site.table.subscribe();
         let is_replaced = |_: &Table| !site.index().is_defined(id);
-        let ((output, sealed), herald) = (mpsc::unbounded_channel(), Herald::default());
+        let ((output, sealed), announcer) =
+            (mpsc::unbounded_channel(), SegmentAnnouncer::default());
         let build = async {
             let target = VersionTarget::head(&index.table, &definition).await?;
             let base = base_for_head(&loader, &target, at_hand, Urgency::Fresh).await?;
-            let (shape, herald) = (target.shape, herald.clone());
-            Pipeline { loader, definition, shape, left_out, resumes, output, herald }
+            let (shape, announcer) = (target.shape, announcer.clone());
+            Pipeline { loader, definition, shape, left_out, resumes, output, announcer }
                 .run(base)
                 .await
         };
         // What was built before an error is still published.
         let head = index.table.metadata.current_snapshot_id();
         let build = async { Ok(blaming_expiry(site, head, build.await).await) };
-        let releaser = Releaser { site, publisher: self.publisher, herald: &herald };
+        let releaser = Releaser { site, publisher: self.publisher, announcer: &announcer };
         let publish = releaser.run(&index, sealed, &mut self.older);
         tokio::select! {
             ended = futures::future::try_join(build, publish) => ended?.0,

@@ -16,11 +16,11 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::LiveFile;
 use lakepin_version::{SegmentEntry, VersionEntry, Versions};
 
-use super::base::Base;
 use super::load::VersionLoader;
 use super::reuse::can_reuse;
 use super::supplementer::{Gain, Supplementer};
 use super::tasks::Tasks;
+use super::version::Base;
 use crate::Result;
 use crate::jobs::Built;
 use crate::plan::contents::Contents;
@@ -72,12 +72,12 @@ impl Staged {
 
 /// The versions of some staged snapshots.
 #[derive(Clone)]
-pub struct Lender {
+pub struct StagedSegments {
     loader: Arc<VersionLoader>,
     staged: Vec<Staged>,
 }
 
-impl Lender {
+impl StagedSegments {
     /// That for the cherry-picks among `snapshots`, and for the last of their own `versions`.
     pub fn new(
         loader: Arc<VersionLoader>,
@@ -92,7 +92,7 @@ impl Lender {
 
     /// What those versions have built of `files`, which have no deletes. The segments that `main`
     /// already `has`, or that its directories still cover, are of no use. Nor is one twice.
-    pub async fn lend(
+    pub async fn holding(
         &self,
         files: &[&LiveFile],
         has: &Contents,

@@ -17,8 +17,8 @@ use lakepin_version::{Level, Root, RunEntry, SegmentEntry, Supplement};
 use serde::de::DeserializeOwned;
 
 use super::PARALLEL_READS;
-use super::base::Base;
 use super::tasks::Tasks;
+use super::version::Base;
 use crate::jobs::{Job, SupplementRun, SupplementSegment, SupplementShards, Supplemented};
 use crate::plan::contents::Contents;
 use crate::plan::cover::{RunLimits, first_runs, segment_memory_bytes};

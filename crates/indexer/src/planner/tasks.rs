@@ -1,6 +1,6 @@
 //! Cuts the work for one version into tasks, and gathers their values.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::AsArray;
@@ -9,23 +9,20 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
-use lakepin_version::{Root, SegmentEntry};
+use lakepin_version::SegmentEntry;
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
 
-use super::keys::{KeyIndex, Positions};
 use super::segment_reader::SegmentReader;
-use super::transition::Transition;
 use crate::Result;
-use crate::demand::Urgency;
 use crate::jobs::{Build, Built, FilePiece, Job, Recognise, Remap, Remapped, Surveyed, Task};
 use crate::plan::contents::{Contents, Dimensions};
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::{self, Slice, groups};
 use crate::site::Site;
-use crate::work::{Cohort, Exchange, TaskBatch};
+use crate::work::{Cohort, TaskBatch};
 
 /// The most rows that one task surveys, unless one file has more.
 const SCAN_TASK_ROWS: u64 = 500_000;
@@ -53,59 +50,14 @@ const MOST_INHERITED_FACTOR: u64 = 4;
 /// The log shows each step of at least so many tasks.
 const LEAST_LOGGED_TASKS: usize = 100;
 
+/// Positions by the location of their data file.
+pub type Positions = BTreeMap<Arc<str>, RoaringTreemap>;
+
 /// Segments that are stored. One that has only the start of some file may lack its list of files.
 pub type Finished = Mutex<Vec<SegmentEntry>>;
 
 /// Some objects, which are gathered only if a task writes any.
 type LazyObjects = LazyLock<HashSet<ObjectId>, Box<dyn FnOnce() -> HashSet<ObjectId> + Send>>;
-
-/// What the [`Tasks`] of all a planner's versions have in common.
-#[derive(Clone)]
-pub struct Dispatcher {
-    pub site: Arc<Site>,
-    pub segments: Arc<SegmentReader>,
-    exchange: Arc<Exchange>,
-}
-
-impl Dispatcher {
-    /// One whose tasks go through `exchange`.
-    pub fn new(site: Arc<Site>, exchange: Arc<Exchange>) -> Self {
-        Self { segments: Arc::new(SegmentReader::new(site.clone())), site, exchange }
-    }
-
-    /// Starts the work for the version with this `root`, which follows from `base` or a later version.
-    pub fn tasks(
-        &self,
-        shape: &Arc<AppliedDefinition>,
-        urgency: Urgency,
-        root: &Root,
-        base: (&Arc<Contents>, &Arc<KeyIndex>),
-    ) -> Tasks {
-        let (contents, keys) = (base.0.clone(), base.1.clone());
-        let (dimensions, table_rows) = (contents.dimensions.clone(), contents.live_rows());
-        let directory =
-            contents.cells.iter().find(|it| shape.columns.vectors.first() == Some(&it.column));
-        let tree = directory.map(|directory| directory.tree);
-        let in_base = move || {
-            let key_runs = keys.stored().0.into_iter().flatten().map(|object| object.id);
-            contents.parts().chain(key_runs).collect()
-        };
-        let order = root.snapshot.map_or(0, |snapshot| snapshot.sequence_number.unsigned_abs());
-        Tasks {
-            site: self.site.clone(),
-            segments: self.segments.clone(),
-            batch: self.exchange.batch(urgency, order),
-            shape: shape.clone(),
-            in_base: Arc::new(LazyLock::new(Box::new(in_base))),
-            dimensions,
-            tree,
-            table_rows,
-            first_task_rows: None,
-            prefers_large: urgency == Urgency::Background,
-            finished: Arc::default(),
-        }
-    }
-}
 
 /// Gets the tasks of one version done.
 #[derive(Clone)]
@@ -135,15 +87,6 @@ pub struct Tasks {
 }
 
 impl Tasks {
-    /// These tasks, sized for a `transition`.
-    pub async fn for_transition(mut self, transition: &Transition) -> Result<Self> {
-        self.table_rows = transition.target.sums().rows;
-        if transition.is_first {
-            self.size_for_first(self.table_rows, transition.diff.added.first()).await?;
-        }
-        Ok(self)
-    }
-
     /// Sizes them for the first indexing of a table of so many `rows`, whose files are like an `example`.
     pub async fn size_for_first(&mut self, rows: u64, example: Option<&LiveFile>) -> Result<()> {
         (self.table_rows, self.prefers_large) = (rows, true);

@@ -6,7 +6,8 @@ use lakepin_lake::{Catalog, CatalogConfig};
 use lakepin_version::{IndexSpec, Timing};
 use tempfile::TempDir;
 
-use super::tasks::{Dispatcher, Tasks};
+use super::dispatcher::Dispatcher;
+use super::tasks::Tasks;
 use super::version::PlannedVersion;
 use crate::IndexerConfig;
 use crate::demand::Urgency;

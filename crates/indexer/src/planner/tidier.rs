@@ -95,7 +95,7 @@ impl Tidier {
 }
 
 impl MergedRuns {
-    /// Puts the run in the place of its inputs, unless a leap has merged those meanwhile.
+    /// Puts the run in the place of its inputs, unless a stepwise change has merged those meanwhile.
     pub fn adopt(self, site: &Arc<Site>, contents: &mut Contents) {
         let mut runs = contents.files().runs().to_vec();
         let Some(first) = runs.windows(self.inputs.len()).position(|it| it == self.inputs) else {

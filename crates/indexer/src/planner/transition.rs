@@ -12,10 +12,10 @@ use lakepin_lake::{Diff, Inventory, LiveFile, key_of};
 use lakepin_version::Strays;
 use roaring::RoaringTreemap;
 
-use super::keys::{self, KeyIndex, Positions};
+use super::keys::{self, KeyIndex};
 use super::lists::ByLocation;
-use super::staged::Lender;
-use super::tasks::Tasks;
+use super::staged::StagedSegments;
+use super::tasks::{Positions, Tasks};
 use crate::Result;
 use crate::jobs::{Built, FilePiece, Remap, Surveyed};
 use crate::ledger_run::FileRecord;
@@ -34,10 +34,10 @@ pub struct Transition {
     pub target: Inventory,
     /// Whether it starts from nothing.
     pub is_first: bool,
-    /// Whether it is one of a leap's, which checks the coverage at its end.
+    /// Whether it is part of a stepwise change, which checks the coverage at its end.
     pub is_step: bool,
     /// Has the rows that any cherry-picks which it spans have added.
-    pub lender: Option<Lender>,
+    pub staged: Option<StagedSegments>,
 }
 
 /// A transition whose new files have been read.
@@ -52,6 +52,15 @@ pub struct Prepared {
 }
 
 impl Transition {
+    /// The `tasks`, sized for it.
+    pub async fn size(&self, mut tasks: Tasks) -> Result<Tasks> {
+        tasks.table_rows = self.target.sums().rows;
+        if self.is_first {
+            tasks.size_for_first(tasks.table_rows, self.diff.added.first()).await?;
+        }
+        Ok(tasks)
+    }
+
     /// The version that it leads to from `base`.
     pub async fn take(
         self,
@@ -104,8 +113,8 @@ impl Transition {
         let is_whole =
             |file: &&LiveFile| file.deletes.is_empty() && !dead.contains_key(&file.location);
         let whole = added.iter().filter(is_whole).collect_vec();
-        let mut built = match &self.lender {
-            Some(lender) => lender.lend(&whole, recent, tasks).await?,
+        let mut built = match &self.staged {
+            Some(staged) => staged.holding(&whole, recent, tasks).await?,
             None => Vec::new(),
         };
         let borrowed: HashSet<_> =
@@ -130,7 +139,7 @@ impl Transition {
 impl Prepared {
     /// The version that follows `base`, checked for coverage.
     pub async fn apply(mut self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
-        if self.transition.lender.is_some() && self.has_segments_of(base) {
+        if self.transition.staged.is_some() && self.has_segments_of(base) {
             // A transition that was prepared beside this one has borrowed the same segment.
             self = Box::pin(self.transition.prepare(&self.keys, base, tasks)).await?;
         }

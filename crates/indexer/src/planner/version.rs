@@ -42,6 +42,16 @@ pub struct Sealed {
     pub stored: AbortOnDropHandle<Result<()>>,
 }
 
+/// What a transition starts from.
+#[derive(Clone)]
+pub struct Base {
+    /// The version, without what is damaged. Its inventory distrusts the files that have lost rows
+    /// or their page map.
+    pub version: PlannedVersion,
+    /// The work that it is made of, if it is not published.
+    pub batches: Vec<Arc<TaskBatch>>,
+}
+
 impl PlannedVersion {
     /// The version of a table with no snapshot.
     pub fn empty(table: &Table, definition: &Definition) -> Result<Self> {

@@ -1,6 +1,6 @@
-//! The way from a version to a snapshot: one transition, or a *leap* where that would hold too many files.
+//! The way from a version to a snapshot: one transition, or a *stepwise change* where that would hold too many files.
 //!
-//! A leap has tasks find the differences, and remove the files that have gone. It then takes a
+//! A stepwise change has tasks find the differences, and remove the files that have gone. It then takes a
 //! transition for each few of the others. The states in between are no snapshot's, and are never published.
 
 use std::collections::{HashMap, HashSet};
@@ -13,7 +13,7 @@ use super::burial::bury;
 use super::comparison::SnapshotDifference;
 use super::first;
 use super::keys::KeyIndex;
-use super::staged::Lender;
+use super::staged::StagedSegments;
 use super::tasks::Tasks;
 use super::transition::Transition;
 use crate::jobs::Difference;
@@ -30,11 +30,11 @@ pub enum Way {
     /// By one transition.
     Direct(Box<Transition>),
     /// By many.
-    Leap(Box<Leap>),
+    Stepwise(Box<StepwiseChange>),
 }
 
 /// A change of more files than a planner should hold.
-pub struct Leap {
+pub struct StepwiseChange {
     table: Table,
     /// Those of the snapshot.
     manifests: Vec<Manifest>,
@@ -43,7 +43,7 @@ pub struct Leap {
     /// A guess at their rows.
     rows: u64,
     /// As in a transition.
-    lender: Option<Lender>,
+    staged: Option<StagedSegments>,
 }
 
 impl Way {
@@ -62,21 +62,21 @@ impl Way {
             && let Some((diff, target)) = base.diff(table, manifests, most_files).await?
         {
             let is_first = base.sums().rows == 0;
-            let transition = Transition { diff, target, is_first, is_step: false, lender: None };
+            let transition = Transition { diff, target, is_first, is_step: false, staged: None };
             return Ok(Self::Direct(Box::new(transition)));
         }
         let files = Manifest::files_in(base.lacking(manifests));
         let rows_a_file = base.sums().rows.div_ceil(base.sums().files.max(1)).max(1);
         let rows = files.saturating_mul(rows_a_file).max(1);
         let (table, manifests) = (table.clone(), manifests.to_vec());
-        Ok(Self::Leap(Box::new(Leap { table, manifests, files, rows, lender: None })))
+        Ok(Self::Stepwise(Box::new(StepwiseChange { table, manifests, files, rows, staged: None })))
     }
 
     /// About how many rows of data files may have to be read.
     pub fn rows_to_read(&self) -> u64 {
         match self {
             Self::Direct(transition) => transition.diff.rows_to_read(),
-            Self::Leap(leap) => leap.rows,
+            Self::Stepwise(change) => change.rows,
         }
     }
 
@@ -89,15 +89,15 @@ impl Way {
     pub fn only_removes_files(&self) -> bool {
         match self {
             Self::Direct(transition) => transition.diff.only_removes_files(),
-            Self::Leap(leap) => leap.files == 0,
+            Self::Stepwise(change) => change.files == 0,
         }
     }
 
     /// Lets it borrow segments from the sources of some cherry-picks.
-    pub fn borrow_from(&mut self, lender: Lender) {
+    pub fn borrow_from(&mut self, staged: StagedSegments) {
         match self {
-            Self::Direct(transition) => transition.lender = Some(lender),
-            Self::Leap(leap) => leap.lender = Some(lender),
+            Self::Direct(transition) => transition.staged = Some(staged),
+            Self::Stepwise(change) => change.staged = Some(staged),
         }
     }
 
@@ -110,15 +110,15 @@ impl Way {
     ) -> Result<Contents> {
         match self {
             Self::Direct(transition) => {
-                let tasks = tasks.for_transition(&transition).await?;
+                let tasks = transition.size(tasks).await?;
                 transition.take(base, keys, &tasks).await
             }
-            Self::Leap(leap) => leap.take(base, keys, tasks).await,
+            Self::Stepwise(change) => change.take(base, keys, tasks).await,
         }
     }
 }
 
-impl Leap {
+impl StepwiseChange {
     /// The version that it leads to from `base`.
     pub async fn take(
         mut self,
@@ -209,6 +209,6 @@ impl Leap {
     }
 
     fn step(&self, (diff, target): (Diff, Inventory)) -> Transition {
-        Transition { diff, target, is_first: false, is_step: true, lender: self.lender.clone() }
+        Transition { diff, target, is_first: false, is_step: true, staged: self.staged.clone() }
     }
 }

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use lakepin_lake::Table;
 use lakepin_version::{Definition, Versions};
 
-use super::base::{Base, VersionTarget};
+use super::base::VersionTarget;
 use super::load::VersionLoader;
 use super::reuse::can_reuse;
 use super::supplementer::{Gain, Supplementer};
-use super::version::PlannedVersion;
+use super::version::{Base, PlannedVersion};
 use crate::Result;
 use crate::demand::Urgency;
 use crate::plan::shape::AppliedDefinition;

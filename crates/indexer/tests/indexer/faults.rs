@@ -177,7 +177,7 @@ async fn corrupt_each_kind(is_paged: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_segment_that_is_lost_during_a_leap_is_built_again() {
+async fn a_segment_that_is_lost_during_a_stepwise_change_is_built_again() {
     // The files go in a burial, or else the lost segment has more of them than one step takes.
     let case = async |kept_files: usize| {
         let mut lake = Lake::new().await;

@@ -256,9 +256,9 @@ async fn bounds_spare_no_file_that_a_delete_reaches() {
     join_all(seeds().take(4).map(run)).await;
 }
 
-/// Changes pile up while no indexer runs, and old manifests expire. So most ways are leaps.
+/// Changes pile up while no indexer runs, and old manifests expire. So most ways are stepwise.
 #[tokio::test(flavor = "multi_thread")]
-async fn leaps_over_many_changes_lead_to_their_snapshots() {
+async fn stepwise_ways_over_many_changes_lead_to_their_snapshots() {
     let run = async |seed: u64| {
         let mut lake = Lake::new().await;
         lake.config.files_in_memory = Some(1 + seed as usize % 3);

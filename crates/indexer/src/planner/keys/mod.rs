@@ -12,7 +12,7 @@ mod run;
 mod search;
 mod sorter;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -20,7 +20,6 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
 use lakepin_lake::{Inventory, LiveFile};
 use parking_lot::Mutex;
-use roaring::RoaringTreemap;
 use tokio::sync::MutexGuard;
 
 use self::ahead::ChangesSince;
@@ -34,9 +33,6 @@ use crate::key_run::KeyKind;
 use crate::plan::key_files::FileName;
 use crate::plan::key_notes::{Gone, Notes};
 use crate::site::Site;
-
-/// Positions by the location of their data file.
-pub type Positions = BTreeMap<Arc<str>, RoaringTreemap>;
 
 /// The key index of a line of versions.
 #[derive(Default)]

@@ -16,13 +16,13 @@ use lakepin_lake::{Delete, Diff, Inventory, KeyRanges, LiveFile, Table};
 use lakepin_pages::{FileFacts, Projection, Scan, ScanOptions};
 use tokio::sync::Semaphore;
 
+use super::KeyIndex;
 use super::keying::Keying;
 use super::run::{self, OpenKeyRun};
 use super::sorter::{Sorted, Sorter};
-use super::{KeyIndex, Positions};
 use crate::plan::key_files::FileName;
 use crate::plan::sizes::groups;
-use crate::planner::tasks::Tasks;
+use crate::planner::tasks::{Positions, Tasks};
 use crate::site::Site;
 use crate::{Result, fingerprint, key_run};
 

@@ -16,9 +16,9 @@ pub const ANNOUNCE_AFTER: Duration = Duration::from_secs(3);
 
 /// What each of a pipeline's transitions has built, until that is applied.
 #[derive(Clone, Default)]
-pub struct Herald(Arc<Mutex<Vec<Weak<Finished>>>>);
+pub struct SegmentAnnouncer(Arc<Mutex<Vec<Weak<Finished>>>>);
 
-impl Herald {
+impl SegmentAnnouncer {
     /// The list for the segments of the next transition.
     pub fn next_list(&self) -> Arc<Finished> {
         let (list, mut lists) = (Arc::default(), self.0.lock());
