@@ -42,7 +42,7 @@ The program makes permits in two places: from a consent, and for the one commit 
 - **It holds for the bound name and addresses.** It follows a rename that the indexers record, or every rename would end the pins and block `alter`. Its part on deleted metadata files does not, since a copy may pass for the renamed table.
 - **A node's own address does not count.** The first version asked whether the node itself might commit. Nodes usually have a login of their own, so their cursors would have lost their pins.
 - **The catalogs' risks stay settings of the process,** since a clone inherits whatever is stored.
-- **Contrary evidence suspends it.** The planner stores that, because the snapshot will expire. Only Trino counts, whose statements are transactions and whose expiry has the defect.
+- **Contrary evidence suspends it.** The planner stores that, because the snapshot will expire. Each commit also judges [the snapshots that have expired since the last](bugs/L381-an-unseen-snapshot-suspends-nothing.md). Only Trino counts, whose statements are transactions and whose expiry has the defect.
 - **The table must show it too.** Only a command stamps a table that has no stamp, so [a restored registry cannot undo `off`](bugs/L109-a-restore-brings-the-consent-back.md).
 - **A record that no commit keeps up is a danger.** If `_lakepin` were lost, it would undo an alter or revive a dropped index. So `off` removes it, and until then `alter` and `drop` are refused.
 

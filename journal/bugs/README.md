@@ -42,8 +42,8 @@ Up to release 0.5.0, lakepin committed by default and inferred which engines wer
 - [L108](L108-a-dropped-index-commits-after-off.md): A dropped index went on committing after `index commits off`
 - [L109](L109-a-restore-brings-the-consent-back.md): A restore of `_lakepin` brought a withdrawn consent back
 - [L300](L300-a-commit-lands-on-an-old-trinos-snapshot.md): A commit landed on an old Trino's snapshot
-- [L380](L380-a-restore-ends-a-suspension.md): A restore or a loss of `_lakepin` ends a suspension (**open**)
-- [L381](L381-an-unseen-snapshot-suspends-nothing.md): An old Trino's snapshot that expires unseen suspends nothing (**open**)
+- [L380](L380-a-restore-ends-a-suspension.md): A restore or a loss of `_lakepin` ended a suspension
+- [L381](L381-an-unseen-snapshot-suspends-nothing.md): An old Trino's snapshot that expired unseen suspended nothing
 - [L382](L382-a-restore-revives-a-dropped-consent.md): A restore brings back the consent of a dropped index
 - [H7](H7-lakepin-stops-the-writers.md): Lakepin stopped the lake's writers (**open**)
 - [H12](H12-expiry-starves-the-index.md): Expiry after each commit starved the index, and a resumed planner stayed on a rolled-back snapshot

@@ -32,9 +32,13 @@ def overtaking(own_lake, request):
     if request.param == "rest":
         own_lake.environment["LAKEPIN_CATALOG"] = own_lake.enter_context(rest.serving())
 
-    def append(table, summary):
+    def append(table, summary, expires=False):
         old = table.refresh().metadata_location
         table.append(frames(100, 10), snapshot_properties=summary)
+        if expires:
+            appended = table.metadata.current_snapshot_id
+            table.append(frames(110, 10))
+            table.maintenance.expire_snapshots().by_id(appended).commit()
         new = table.metadata_location
         point_at(table, old)
         if request.param == "rest":
@@ -77,3 +81,11 @@ def test_a_command_does_not_either_but_goes_on_after_another_writer(own_lake, ov
     trinos = overtaking(table, OLD_TRINO)
     assert "Trino" in own_lake.lakepin("keep", NAME, "later", "--unwitnessed", check=False).stderr
     assert table.refresh().metadata_location == trinos
+
+
+def test_nor_on_one_that_has_come_and_gone_since_it_was_planned(own_lake, overtaking):
+    """L381."""
+    table, _ = idle_index(own_lake)
+    expired = overtaking(table, OLD_TRINO, expires=True)
+    assert "Trino" in own_lake.lakepin("keep", NAME, "paper", "--unwitnessed", check=False).stderr
+    assert table.refresh().metadata_location == expired

@@ -33,8 +33,10 @@ pub(super) async fn stage(
     let (metadata, refs) = parse(&base.location, &base.json)?;
     check(&metadata, &refs, requirements)?;
     let metadata = Arc::new(metadata);
-    let reviewed = review.map(|review| review(metadata.clone(), refs, updates)).transpose()?;
-    let updates = reviewed.as_deref().unwrap_or(updates);
+    let updates = &match review {
+        Some(review) => review(&base.location, metadata.clone(), refs, updates.to_vec()).await?,
+        None => updates.to_vec(),
+    };
     let next = match annotated(base, &metadata, updates) {
         Ok(Some(next)) => Ok(next),
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use sqlx::{Postgres, Sqlite};
@@ -54,9 +55,11 @@ pub struct ListedTable {
     pub location: Option<String>,
 }
 
-/// Judges the very state of a table that a commit is about to change, and fits the updates to it.
+/// Judges the very state of a table that a commit is about to change, and fits the updates to it. That
+/// state is given by its file's location and contents.
 pub type Review =
-    Arc<dyn Fn(Arc<TableMetadata>, Refs, &[TableUpdate]) -> Result<Vec<TableUpdate>> + Send + Sync>;
+    Arc<dyn Fn(&str, Arc<TableMetadata>, Refs, Vec<TableUpdate>) -> Reviewed + Send + Sync>;
+type Reviewed = BoxFuture<'static, Result<Vec<TableUpdate>>>;
 
 /// One kind of catalog.
 #[async_trait]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
 
@@ -12,8 +13,9 @@ use crate::{Error, Result, Table};
 /// Writers that get in before so many tries in a row never pause.
 const JUDGED_TRIES: usize = 4;
 
-/// Says why a table may get no commit, if it may not.
-pub(super) type Permit = Arc<dyn Fn(&Table) -> Option<String> + Send + Sync>;
+/// Says why a table may get no commit, if it may not. It gets none either while this fails.
+pub(super) type Permit =
+    Arc<dyn Fn(Table) -> BoxFuture<'static, Result<Option<String>>> + Send + Sync>;
 
 /// Fits a commit's updates to the very state of the table that they are about to change.
 pub type Replan = Arc<dyn Fn(&TableMetadata, &[TableUpdate]) -> Vec<TableUpdate> + Send + Sync>;
@@ -31,7 +33,7 @@ impl Catalog {
         mut requirements: Vec<TableRequirement>,
         updates: Vec<TableUpdate>,
     ) -> Result<Table> {
-        if let Some(objection) = self.objection_to(table) {
+        if let Some(objection) = self.objection_to(table).await? {
             return Err(Error::Denied(objection));
         }
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
@@ -67,7 +69,7 @@ impl Catalog {
                 Ok(now) if now.metadata.current_snapshot_id() != head => judged = now,
                 _ => return Err(conflict),
             }
-            self.require_permit_still(&judged)?;
+            self.require_permit_still(&judged).await?;
         }
         self.send(&judged, requirements, updates).await
     }
@@ -92,22 +94,28 @@ impl Catalog {
 
     fn review_of(&self, table: Table) -> Review {
         let catalog = self.clone();
-        Arc::new(move |metadata, refs, updates| {
-            let now = Table { metadata, refs: Arc::new(refs), ..table.clone() };
-            catalog.require_permit_still(&now)?;
-            let replanned = catalog.replan.as_ref().map(|replan| replan(&now.metadata, updates));
-            Ok(replanned.unwrap_or_else(|| updates.to_vec()))
+        Arc::new(move |location, metadata, refs, updates| {
+            let (catalog, metadata_location) = (catalog.clone(), location.into());
+            let now = Table { metadata, refs: Arc::new(refs), metadata_location, ..table.clone() };
+            Box::pin(async move {
+                catalog.require_permit_still(&now).await?;
+                let replanned = catalog.replan.map(|replan| replan(&now.metadata, &updates));
+                Ok(replanned.unwrap_or(updates))
+            })
         })
     }
 
-    fn objection_to(&self, table: &Table) -> Option<String> {
-        let objection = self.permit.as_ref().and_then(|permit| permit(table));
-        objection.or_else(|| table.risk_of_commits.map(|risk| risk.to_string()))
+    async fn objection_to(&self, table: &Table) -> Result<Option<String>> {
+        let objection = match &self.permit {
+            Some(permit) => permit(table.clone()).await?,
+            None => None,
+        };
+        Ok(objection.or_else(|| table.risk_of_commits.map(|risk| risk.to_string())))
     }
 
     /// This is no denial, since the catalog has refused nothing. The caller reads the table again, and
     /// then sees the objection itself.
-    fn require_permit_still(&self, now: &Table) -> Result<()> {
-        self.objection_to(now).map_or(Ok(()), |objection| Err(Error::Conflict(objection)))
+    async fn require_permit_still(&self, now: &Table) -> Result<()> {
+        self.objection_to(now).await?.map_or(Ok(()), |objection| Err(Error::Conflict(objection)))
     }
 }

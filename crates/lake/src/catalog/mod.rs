@@ -64,7 +64,9 @@ impl Catalog {
             fingerprint: Arc::default(),
             is_command: false,
             replan: None,
-            permit: Some(Arc::new(|_| Some("nobody has consented to commits".into()))),
+            permit: Some(Arc::new(|_| {
+                Box::pin(async { Ok(Some("nobody has consented to commits".into())) })
+            })),
         }
     }
 
@@ -74,11 +76,11 @@ impl Catalog {
     }
 
     /// This catalog, with commits to any table against which `objection` has none.
-    pub fn permitting(
+    pub fn permitting<F: Future<Output = Result<Option<String>>> + Send + 'static>(
         &self,
-        objection: impl Fn(&Table) -> Option<String> + Send + Sync + 'static,
+        objection: impl Fn(Table) -> F + Send + Sync + 'static,
     ) -> Self {
-        Self { permit: Some(Arc::new(objection)), ..self.clone() }
+        Self { permit: Some(Arc::new(move |table| Box::pin(objection(table)))), ..self.clone() }
     }
 
     /// This catalog, for a program that writes the tables itself, and so needs nobody's consent.

@@ -134,7 +134,7 @@ async fn accept(
     let is_bound = index.is_bound() && binding.has_name(name);
     let lacks_consent =
         binding.commits.objection(table).is_some() || registration.has_lost_its_stamp(table);
-    if allows_commits && lacks_consent {
+    if allows_commits && (lacks_consent || index.has_missed_an_old_trino().await?) {
         let choice = CommitChoice { commits: true, removes_guard: false, needs_no_witness };
         choose_commits(catalog, name, choice).await?;
     } else if index.is_bound() && !binding.is_stamped {

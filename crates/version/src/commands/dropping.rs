@@ -122,7 +122,7 @@ pub async fn drop_index(
     } else if !is_own && has_traces(&table) {
         return Err(stamp_stays(&table));
     }
-    let consenting = consenting(catalog, &table, dropped.iter().map(|it| &**it)).ok();
+    let consenting = consenting(catalog, &table, &dropped).await.ok();
     let clear = async || {
         if let Some(consenting) = &consenting {
             strip(consenting, &table, stamp, Parting::Tidy).await?;

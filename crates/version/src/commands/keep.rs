@@ -203,7 +203,7 @@ async fn require_consent(
         Some(index) => vec![index.registration.clone()],
         None => indexes_of(catalog, table).await?,
     };
-    consenting(catalog, table, indexes.iter().map(|index| &**index))
+    consenting(catalog, table, &indexes).await
 }
 
 /// Whether the tag `name` is served already. If not, [`keep`] will give it the snapshot's present definition.

@@ -2,6 +2,7 @@
 //!
 //! The registry is always written first. If a commit then fails or lands late, the decision holds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lakepin_lake::{Catalog, Error as LakeError, Table};
@@ -9,6 +10,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table};
 use crate::commits::{commit_guarded, erase, last_pair, reloaded, retire, retire_guard, unmoved};
 use crate::error::{Error, Result};
 use crate::index::Index;
+use crate::index::consenting::Cleared;
 use crate::index::find::Standing;
 use crate::metadata::gaps::leaves_a_gap;
 use crate::metadata::tags::{
@@ -34,17 +36,19 @@ pub(crate) fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {
 }
 
 /// `catalog`, with the commits to `table` that one of its `indexes` allows. Fails if none does.
-pub(crate) fn consenting<'a>(
+pub(crate) async fn consenting(
     catalog: &Catalog,
     table: &Table,
-    indexes: impl IntoIterator<Item = &'a Registration>,
+    indexes: &[Arc<Registration>],
 ) -> Result<Catalog> {
     let mut withheld = Withheld::NoConsent;
+    let cleared = Cleared::default();
     for index in indexes {
-        match index.objection_to_commits(table, catalog.fingerprint()) {
-            Some(objection) => withheld = objection,
-            None => return Ok(index.consenting(catalog)),
-        }
+        withheld = match index.objection_to_commits(table, catalog.fingerprint()) {
+            Some(objection) => objection,
+            None if index.has_missed_an_old_trino(table, &cleared).await? => Withheld::OldTrino,
+            None => return Ok(index.consenting_after(catalog, cleared)),
+        };
     }
     Err(Error::Invalid(withheld.explain(table)))
 }
@@ -56,14 +60,14 @@ pub(crate) fn may_stamp(catalog: &Catalog, table: &Table, index: &Registration) 
 /// `catalog`, for the one commit by which the operator has lakepin take its traces out of a table. Unless
 /// the table `is_own`, it may be a copy, whose commits can cost its original a metadata file.
 pub(crate) fn ordered(catalog: &Catalog, is_own: bool) -> Catalog {
-    catalog.permitting(move |table| {
-        (table.deletes_metadata_files() && !is_own).then(|| {
+    catalog.permitting(move |table| async move {
+        Ok((table.deletes_metadata_files() && !is_own).then(|| {
             format!(
                 "{} has write.metadata.delete-after-commit.enabled, so a commit could cost a table \
                  that shares its metadata files one of them: turn that property off first",
                 table.name
             )
-        })
+        }))
     })
 }
 

@@ -1,13 +1,22 @@
 //! Whether a table gets commits, and what it is owed once they have ended.
 
-use lakepin_lake::{Catalog, Table};
+use std::sync::Arc;
+
+use iceberg::spec::TableMetadata;
+use lakepin_lake::{Catalog, Error as LakeError, Table};
+use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 use crate::index::Index;
+use crate::metadata::judged::{Judged, Walk};
 use crate::metadata::tags::{ageing_guard, has_a_live_guard, has_two_endless_tags};
 use crate::rules::properties;
 use crate::stored::consent::{Consent, Withheld};
 use crate::stored::registry::Registration;
+
+/// The last state of a table in whose past this process has found no old Trino.
+#[derive(Clone, Default)]
+pub(crate) struct Cleared(Arc<Mutex<Option<Judged>>>);
 
 impl Registration {
     /// Whether `table` no longer shows the consent. `index commits off` removes the stamp, and a restore of the
@@ -31,24 +40,78 @@ impl Registration {
         objection.or_else(|| self.has_lost_its_stamp(table).then_some(Withheld::Unstamped))
     }
 
+    /// Whether a snapshot that has left `table` contradicts the consent. Nobody may have seen it, or the
+    /// registry may have lost the suspension. It mostly makes no request.
+    pub(crate) async fn has_missed_an_old_trino(
+        &self,
+        table: &Table,
+        cleared: &Cleared,
+    ) -> lakepin_lake::Result<bool> {
+        let read = |file: String| async move { table.earlier_metadata(&file).await };
+        self.finds_an_old_trino(table, cleared, read).await
+    }
+
+    /// The same for a caller that has its own way to `read` an earlier metadata file.
+    pub(crate) async fn finds_an_old_trino<
+        F: Future<Output = lakepin_lake::Result<TableMetadata>>,
+    >(
+        &self,
+        table: &Table,
+        cleared: &Cleared,
+        read: impl Fn(String) -> F,
+    ) -> lakepin_lake::Result<bool> {
+        let Consent::On(statement) = self.binding.commits else { return Ok(false) };
+        let judged = statement.state.into_iter().chain(*cleared.0.lock()).collect();
+        let walk = Walk::new(judged, properties::judged);
+        let search = walk.finds(table, read, |it| statement.is_contradicted_by(it));
+        let is_found = Box::pin(search).await.map_err(|cause| unjudged(table, &cause))?;
+        if !is_found {
+            *cleared.0.lock() = Some(Judged::of(table));
+        }
+        Ok(is_found)
+    }
+
     /// `catalog`, with the commits that its consent allows.
     pub(crate) fn consenting(&self, catalog: &Catalog) -> Catalog {
-        self.permitting(catalog, Self::objection_to_commits)
+        self.consenting_after(catalog, Cleared::default())
+    }
+
+    /// The same for a process that has `cleared` some of the table's past.
+    pub(crate) fn consenting_after(&self, catalog: &Catalog, cleared: Cleared) -> Catalog {
+        self.permitting(catalog, cleared, Self::objection_to_commits)
     }
 
     /// The same for a commit that needs no stamp, since it sets one or clears up after one.
     pub(crate) fn stamping(&self, catalog: &Catalog) -> Catalog {
-        self.permitting(catalog, Self::objection_to_a_stamp)
+        self.permitting(catalog, Cleared::default(), Self::objection_to_a_stamp)
     }
 
     fn permitting(
         &self,
         catalog: &Catalog,
+        cleared: Cleared,
         objection: fn(&Self, &Table, &str) -> Option<Withheld>,
     ) -> Catalog {
-        let (index, address) = (self.clone(), catalog.fingerprint().to_owned());
-        catalog.permitting(move |it| Some(objection(&index, it, &address)?.explain(it)))
+        let (index, address) = (Arc::new(self.clone()), catalog.fingerprint().to_owned());
+        catalog.permitting(move |table| {
+            let (index, cleared) = (index.clone(), cleared.clone());
+            let mut withheld = objection(&index, &table, &address);
+            async move {
+                if withheld.is_none() && index.has_missed_an_old_trino(&table, &cleared).await? {
+                    withheld = Some(Withheld::OldTrino);
+                }
+                Ok(withheld.map(|it| it.explain(&table)))
+            }
+        })
     }
+}
+
+/// It is no denial even if the store has denied us the file, since the catalog has refused nothing.
+fn unjudged(Table { name, .. }: &Table, cause: &LakeError) -> LakeError {
+    LakeError::Store(format!(
+        "lakepin makes no commits to {name} while it cannot tell which engines wrote its expired \
+         snapshots ({cause}). If that lasts, run `lakepin index commits {name} on` or `off`"
+    ))
 }
 
 impl Index {
@@ -62,6 +125,13 @@ impl Index {
         (self.registration.objection_to_commits(&self.table, &self.address))
             .or((!self.registration.binding.is_stamped).then_some(Withheld::Denied))
             .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
+    }
+
+    /// Whether only a snapshot that has expired stands in the way of commits.
+    pub(crate) async fn has_missed_an_old_trino(&self) -> Result<bool> {
+        let Self { registration, table, .. } = self;
+        Ok(self.may_commit()
+            && registration.has_missed_an_old_trino(table, &Cleared::default()).await?)
     }
 
     /// Whether the table shows the stamp that the registration still awaits.

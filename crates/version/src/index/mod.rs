@@ -2,7 +2,7 @@
 
 pub(crate) mod ages;
 mod as_of;
-mod consenting;
+pub(crate) mod consenting;
 pub(crate) mod find;
 pub(crate) mod follower;
 pub(crate) mod past;

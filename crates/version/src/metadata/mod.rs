@@ -2,6 +2,7 @@
 
 pub(crate) mod gaps;
 pub(crate) mod heads;
+pub(crate) mod judged;
 pub(crate) mod lag;
 pub(crate) mod locations;
 pub(crate) mod mark;

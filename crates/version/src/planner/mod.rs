@@ -4,6 +4,7 @@ pub(crate) mod ancestry;
 mod backup;
 pub(crate) mod collect;
 pub(crate) mod fence;
+mod inquiry;
 mod notes;
 pub(crate) mod pace;
 pub(crate) mod pins;

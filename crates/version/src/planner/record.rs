@@ -1,8 +1,8 @@
 //! The planner's commits to the table: the tags that keep expiry from the files that queries read,
 //! and the record of the index's state in its properties.
 //!
-//! A version waits for its tags, however long that takes, unless the catalog takes none from indexers.
-//! No answer depends on them.
+//! A version waits for its tags, however long that takes, unless the catalog takes none from indexers or
+//! [the table's past](super::inquiry) cannot be judged. No answer depends on them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::metadata::lag::precedes;
 use crate::metadata::tags::{guard_post, is_our_name, last_guard, last_post, may_tag, tags};
+use crate::planner::inquiry::Inquiry;
 use crate::planner::pace::{CommitNeed, CommitPace};
 use crate::planner::pins::{Pins, unpinned};
 use crate::rules::properties;
@@ -43,6 +44,7 @@ pub(crate) struct Recorder {
 struct Books {
     pace: CommitPace,
     pins: Pins,
+    inquiry: Arc<Inquiry>,
     /// Whether the catalog refused or dropped the tags of our last commit.
     refuses_tags: bool,
     /// Whether the table has had a tag of ours. No denial then shows that the catalog takes none.
@@ -80,7 +82,11 @@ impl Books {
     }
 
     fn waits_for_tags(&self, index: &Index) -> bool {
-        self.takes_tags(index) && !self.is_dropped && !self.pace.has_given_up()
+        self.takes_tags(index) && !self.is_dropped && !self.has_given_up()
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.pace.has_given_up() || self.inquiry.is_stuck()
     }
 
     fn need(&mut self, index: &Index) -> Option<CommitNeed> {
@@ -152,6 +158,7 @@ impl Recorder {
         let books = Mutex::new(Books {
             pace,
             pins,
+            inquiry: Arc::default(),
             refuses_tags: false,
             has_seen_tags: false,
             catalog: follower.catalog.clone(),
@@ -222,7 +229,7 @@ impl Recorder {
     /// Whether a pin that readers asked for now would be set within seconds.
     pub fn commits_soon(&self) -> bool {
         let (books, table) = (self.books.lock(), self.follower.latest().table);
-        !books.pace.has_given_up()
+        !books.has_given_up()
             && (books.pace.has_busy_writers() || books.may_commit_for_readers(&table))
     }
 
@@ -271,6 +278,10 @@ impl Recorder {
                 return Ok(());
             }
         }
+        let inquiry = self.books.lock().inquiry.clone();
+        if !inquiry.clears(&self.follower, &index).await? {
+            return Ok(());
+        }
         self.books.lock().pace.note_sent(began);
         let outcome = self.send(&index, began).await;
         let wait = self.follower.catalog.take_writers_wait(&index.table.name);
@@ -299,7 +310,8 @@ impl Recorder {
     }
 
     fn catalog_for(&self, index: &Index) -> Catalog {
-        index.registration.consenting(&self.follower.catalog)
+        let cleared = self.books.lock().inquiry.cleared.clone();
+        index.registration.consenting_after(&self.follower.catalog, cleared)
     }
 
     /// For how long denials are waited out: not at all if no indexer's commit has ever landed in `table`,

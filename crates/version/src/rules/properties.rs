@@ -12,6 +12,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
+use crate::metadata::judged::Judged;
 use crate::metadata::locations::{is_folder_of, is_same_place, parent_of};
 use crate::metadata::mark::TagMark;
 use crate::metadata::parts;
@@ -49,6 +50,8 @@ struct RecordedState {
     location: String,
     generation: u64,
     current: Option<VersionEntry>,
+    /// The state on which the commit was planned that wrote this. Its permit has judged that and its past.
+    judged: Option<Judged>,
     #[serde(flatten)]
     log: RecordedLog,
 }
@@ -102,7 +105,7 @@ fn versions_with(table: &Table, counts: impl Fn(&VersionEntry) -> bool) -> Optio
     if format_of(table, HEAD) != Some(STATE_FORMAT) {
         return serde_json::from_value(migrate_record(table)?.state).ok();
     }
-    let RecordedState { location, generation, current, log } = with_format(table, HEAD)?;
+    let RecordedState { location, generation, current, log, .. } = with_format(table, HEAD)?;
     let keys = table.metadata.properties().keys().filter(|key| key.starts_with(VERSION_PREFIX));
     let entries = keys.filter_map(|key| property::<VersionEntry>(table, key).ok()?);
     (folder(table)? == location).then(|| IndexState {
@@ -119,6 +122,11 @@ pub(crate) fn versions_of(table: &Table, index: &Registration) -> Option<IndexSt
     let is_its =
         |entry: &VersionEntry| index.definitions.iter().any(|it| it.id == entry.definition);
     versions_with(table, is_its).filter(|_| stamp(table) == Some(index.id))
+}
+
+/// The state of `table` that was judged when an index was last recorded in it.
+pub(crate) fn judged(table: &Table) -> Option<Judged> {
+    with_format::<RecordedState>(table, HEAD)?.judged
 }
 
 /// What takes the place of a lost state of `index`, and has at `least` this generation.
@@ -150,7 +158,8 @@ pub(crate) fn stamping(table: &Table, index: &Registration) -> Vec<TableUpdate> 
     updates_to(table, index, &own.unwrap_or_default(), &Properties::new())
 }
 
-/// The updates that also record the versions in `state`. There are none if only the generation differs.
+/// The updates that also record the versions in `state`. There are none if only the generation and the
+/// judged state differ.
 pub(crate) fn recording(
     table: &Table,
     index: &Registration,
@@ -177,14 +186,14 @@ fn updates_to(
     others: &Properties,
 ) -> Vec<TableUpdate> {
     let record = abridged(index, table);
-    let updates = |generation| {
-        let mut wanted = of(&record, state, generation);
+    let updates = |generation, judged| {
+        let mut wanted = of(&record, state, generation, judged);
         wanted.extend(others.clone());
         replacing(table, wanted)
     };
     match with_format::<RecordedState>(table, HEAD) {
-        Some(head) if updates(head.generation).is_empty() => Vec::new(),
-        _ => updates(state.generation),
+        Some(head) if updates(head.generation, head.judged).is_empty() => Vec::new(),
+        _ => updates(state.generation, Some(Judged::of(table))),
     }
 }
 
@@ -222,11 +231,17 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     record
 }
 
-fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties {
+fn of(
+    record: &Registration,
+    state: &IndexState,
+    generation: u64,
+    judged: Option<Judged>,
+) -> Properties {
     let head = RecordedState {
         location: record.location.clone(),
         generation,
         current: state.current,
+        judged,
         log: state.log.to_record(),
     };
     let version =

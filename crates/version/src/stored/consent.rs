@@ -1,10 +1,11 @@
 //! The operator's consent to commits. Any commit can set off a defect of Iceberg's Java library before 1.10,
 //! and no table shows which engines will write or expire it. So lakepin makes none unless it is told to.
 
-use iceberg::spec::Snapshot;
+use iceberg::spec::{Snapshot, TableMetadata};
 use lakepin_lake::{Risk, Table};
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::judged::Judged;
 use crate::metadata::since::Since;
 
 /// The first release whose expiry is safe beside tags (apache/iceberg#13568).
@@ -29,6 +30,9 @@ pub enum Consent {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Statement {
     since: Since,
+    /// Its state then. The operator has answered for all that came before.
+    #[serde(default)]
+    pub(crate) state: Option<Judged>,
     /// Whether it deleted its old metadata files. The operator has then also said that no copy shares them.
     deletes_metadata: bool,
 }
@@ -59,21 +63,22 @@ impl Consent {
     pub(crate) fn of(commits: bool, table: &Table) -> Self {
         let (since, deletes_metadata) =
             (Since::of(&table.metadata), table.deletes_metadata_files());
-        if commits { Self::On(Statement { since, deletes_metadata }) } else { Self::Off }
+        let state = Some(Judged::of(table));
+        if commits { Self::On(Statement { since, state, deletes_metadata }) } else { Self::Off }
     }
 
     /// Why it does not hold for `table`, if it does not.
     pub(crate) fn objection(self, table: &Table) -> Option<Withheld> {
-        let Statement { since, deletes_metadata } = match self {
+        let statement = match self {
             Self::Unasked | Self::Off => return Some(Withheld::NoConsent),
             Self::Suspended => return Some(Withheld::OldTrino),
             Self::On(statement) => statement,
         };
-        let is_later = since.followers(&table.metadata);
-        if table.metadata.snapshots().any(|it| is_of_old_trino(it) && is_later(it)) {
+        if statement.is_contradicted_by(&table.metadata) {
             return Some(Withheld::OldTrino);
         }
-        (table.deletes_metadata_files() && !deletes_metadata).then_some(Withheld::DeletesMetadata)
+        let is_uncovered = table.deletes_metadata_files() && !statement.deletes_metadata;
+        is_uncovered.then_some(Withheld::DeletesMetadata)
     }
 
     /// Another name or address may be a copy's, which shares its metadata files with the original.
@@ -81,6 +86,14 @@ impl Consent {
         if let Self::On(statement) = self {
             statement.deletes_metadata = false;
         }
+    }
+}
+
+impl Statement {
+    /// Whether this state of its `table` has a later snapshot of an old Trino.
+    pub(crate) fn is_contradicted_by(&self, table: &TableMetadata) -> bool {
+        let is_later = self.since.followers(table);
+        table.snapshots().any(|it| is_of_old_trino(it) && is_later(it))
     }
 }
 
