@@ -160,7 +160,7 @@ impl<'a> ShardScan<'a> {
     }
 
     /// The key of the row that is likely to be the last hit.
-    pub fn unhoped_cut(&self) -> Option<f32> {
+    fn unhoped_cut(&self) -> Option<f32> {
         Some(self.goal.cut()? + self.sieve.cosine * self.goal.radius)
     }
 

@@ -63,7 +63,7 @@ impl ShardScan<'_> {
     fn finish(mut self) -> CellListing {
         self.goal.prune(&mut self.sieve.found, &mut self.sieve.limit);
         self.move_cut();
-        let (surrounding, head_end) = (self.surrounding(), self.goal.head_end());
+        let surrounding = self.surrounding();
         let Sieve { reach, lean, least_limit, .. } = self.sieve;
         let floor = |it: &ListedCell| it.plain - floor_margin(it.plain - it.key, it.error, lean);
         let behind =
@@ -71,12 +71,8 @@ impl ShardScan<'_> {
         let (tree, matching, Self { ranking, sieve, .. }) =
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
-        let lead = self.search.inquiry.rule.bar_lead * self.goal.deviation();
-        let bar = self.unhoped_cut().map(|cut| cut + lead);
         let listing = CellListing {
-            likely_cut: bar
-                .map_or(f64::INFINITY, |it| ranking.origin + f64::from(it) * tree.space.unit),
-            head_end,
+            prospect: self.goal.prospect(sieve.cosine),
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,
             cells: sieve.found.iter().map(|entry| entry.listed).collect(),

@@ -77,6 +77,21 @@ pub struct ListedCell {
     pub error: f32,
 }
 
+/// What a stripe expects of the rows of its listed cells. Lengths are in the listing's unit.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Prospect {
+    /// How many rows of a cell match.
+    pub rows: f32,
+    /// The hits that one cell is trusted with.
+    pub most_hits: f32,
+    /// How far a row of a usual cell lies from where its key puts it.
+    pub deviation: f32,
+    /// How far the first scan's bar should lie behind the key at which the last hit is likely.
+    pub bar_lead: f64,
+    /// The share of the hits that may lie behind the head.
+    pub head_loss: f32,
+}
+
 /// The best cells of many segments, ranked without a visit to them.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct CellListing {
@@ -96,10 +111,8 @@ pub struct CellListing {
     pub origin: f64,
     /// What a difference of 1 between keys stands for.
     pub unit: f64,
-    /// The cells up to this key are expected to hold nearly all hits.
-    pub head_end: f32,
-    /// The key, as segments measure them, within which the last hit is likely to lie.
-    pub likely_cut: f64,
+    /// What it expects of their rows.
+    pub prospect: Prospect,
     /// Whether no other cell may match.
     pub is_complete: bool,
     /// Below this key, as segments measure it, the centroids' rounding or their codes may have changed the order.
@@ -112,7 +125,7 @@ pub struct CellListing {
 
 impl CellListing {
     /// One of its keys, as segments measure them.
-    pub(crate) fn scaled(&self, key: f32) -> f64 {
+    pub fn scaled(&self, key: f32) -> f64 {
         self.origin + self.unit * f64::from(key)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::odds::{AGES, KeyHistogram, Odds};
 use crate::rule::{GROWTH, Rule};
-use crate::{Inquiry, ListedCell};
+use crate::{Inquiry, ListedCell, Prospect};
 
 /// A cell that may match is taken to have at least so many matching rows, since words go together.
 const LEAST_ROWS: f32 = 0.1;
@@ -58,6 +58,9 @@ pub struct Goal {
     least_cells: usize,
     /// How many of the matching cells cost as much to scan as a whole one.
     thinness: f32,
+    /// The matching rows of a cell, and the hits that it is trusted with.
+    rows: f32,
+    most_hits: f32,
     odds: Odds,
     lean: f32,
     noise: f32,
@@ -89,6 +92,8 @@ impl Goal {
             asked_cells: asked_cells as usize,
             least_cells: (asked_cells as usize).max(thin as usize / stripes as usize),
             thinness,
+            rows,
+            most_hits: most,
             odds: Odds::new(limit as f32 * portion, rows, most),
             lean,
             noise,
@@ -185,9 +190,15 @@ impl Goal {
         self.tally.as_ref().map(|tally| tally.cut)
     }
 
-    /// The cells up to this key are expected to hold nearly all hits.
-    pub fn head_end(&self) -> f32 {
-        self.tally.as_ref().map_or(f32::MAX, |tally| tally.end(self.rule.head_loss / self.thinness))
+    /// What is expected of the rows of the cells that were found, whose keys hope for a lean of this `cosine`.
+    pub fn prospect(&self, cosine: f32) -> Prospect {
+        Prospect {
+            rows: self.rows,
+            most_hits: self.most_hits,
+            deviation: self.deviation(),
+            bar_lead: (cosine * self.radius + self.rule.bar_lead * self.deviation()).into(),
+            head_loss: self.rule.head_loss / self.thinness,
+        }
     }
 }
 

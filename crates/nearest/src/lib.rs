@@ -11,6 +11,7 @@
 mod calls;
 mod cost;
 mod depth;
+mod forecast;
 mod glance;
 mod goal;
 mod leads;
@@ -28,8 +29,9 @@ mod stopping;
 mod tests;
 mod trail;
 
-pub use calls::{CellListing, Inquiry, ListedCell, OfMarks, SearchStep, StripeReport};
+pub use calls::{CellListing, Inquiry, ListedCell, OfMarks, Prospect, SearchStep, StripeReport};
 pub use cost::{Coverage, SearchedSize};
+pub use forecast::Forecast;
 pub use goal::{CandidateCell, Goal, Outlook};
 pub use marks::{Census, MOST_AXES, PROBED_POWER, ResidualSigns, TIERS, Tier, TierReach};
 pub use named::floor_margin;

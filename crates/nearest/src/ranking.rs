@@ -10,7 +10,7 @@ use crate::named::Named;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::{Evidence, Gaps, NextMove, judge};
-use crate::{CellListing, Coverage, order};
+use crate::{CellListing, Coverage, Forecast, order};
 
 /// A search seldom goes on for more than so many times the cells that it has scanned.
 const FORESEEN_SCANS: f64 = 2.5;
@@ -104,13 +104,13 @@ impl CellRanking {
         for listing in listings {
             all.push(Named::by_stripe(listing));
             self.effort += listing.effort;
-            *self.likely_cut.get_or_insert(0.0) += listing.likely_cut / listings.len() as f64;
         }
         if !listings.is_empty() {
             self.open = self.open.or(&coverage.covered);
         }
-        let head_end = listings.iter().map(|it| it.scaled(it.head_end)).reduce(f64::min);
-        let after_head = self.merge(all, head_end, scans);
+        let forecast = Forecast::of(listings, scans.request.limit);
+        self.likely_cut = forecast.map(|it| it.likely_cut);
+        let after_head = self.merge(all, forecast.map(|it| it.head_end), scans);
         self.is_blurred = after_head.is_some_and(|key| listings.iter().any(|it| key < it.blur));
     }
 

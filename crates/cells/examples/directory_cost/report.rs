@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lakepin_cells::{WorkKind, WorkMeter};
-use lakepin_nearest::CellListing;
-use lakepin_sandbox::mix::{MixArgs, QueryKind};
+use lakepin_nearest::{CellListing, Forecast};
+use lakepin_sandbox::mix::{LIMIT, MixArgs, QueryKind};
 use lakepin_sandbox::world::World;
 use lakepin_segment::vector::CellId;
 use rustix::time::{ClockId, clock_gettime};
@@ -90,8 +90,8 @@ impl Outcome {
         let end = listings.iter().filter(|it| !it.is_complete).map(last).fold(f32::MAX, f32::min);
         let all = listings.iter().flat_map(|it| &it.cells).filter(|cell| cell.key <= end);
         let list = all.sorted_by(|a, b| a.key.total_cmp(&b.key)).collect_vec();
-        let head_end = listings.iter().map(|it| it.head_end).fold(f32::MAX, f32::min);
-        let head = list.partition_point(|cell| cell.key <= head_end);
+        let head_end = Forecast::of(listings, LIMIT.div_ceil(times)).map(|it| it.head_end);
+        let head = list.partition_point(|cell| Some(listings[0].scaled(cell.key)) <= head_end);
         let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.cell == *hit)?);
         Self {
             laps,

@@ -1,6 +1,7 @@
 //! The first scan of a large table, under right and wrong guesses of the last hit.
 
 use super::*;
+use crate::{Forecast, Prospect};
 
 /// The guesses lie so far from the best hit, in multiples of the way from there to the last.
 const GUESSES: [f64; 8] = [-1e9, -1.0, 0.0, 0.5, 0.9, 1.0, 2.0, f64::INFINITY];
@@ -20,7 +21,9 @@ pub(super) fn listing(
     let entry = |cell, key, plain| ListedCell { cell, key, plain, error: 0.0 };
     let mut listed = ranked.iter().map(|&(key, cell, plain)| entry(cell, key as f32, plain));
     let blurred_cells = blurred.iter().flat_map(Pass::cells).map(|&cell| entry(cell, 0.0, 0.0));
-    Ok(CellListing {
+    let prospect =
+        Prospect { rows: 1e6, most_hits: 1e6, deviation: 0.0, bar_lead: 0.0, head_loss: 1.0 };
+    let mut listing = CellListing {
         cells: listed.by_ref().take(cells).chain(blurred_cells).collect(),
         behind: listed.collect(),
         surrounding: surrounding.iter().map(|&(key, cell)| (key as f32, cell)).collect(),
@@ -28,13 +31,17 @@ pub(super) fn listing(
         lean: 0.0,
         origin: 0.0,
         unit: 1.0,
-        head_end: f32::NEG_INFINITY,
-        likely_cut: request.keys()(guess),
+        prospect,
         is_complete: ranked.len() < cells,
         blur: if blurred.is_empty() { f64::NEG_INFINITY } else { f64::INFINITY },
         effort: open.effort,
         scanned: 0,
-    })
+    };
+    let own = Forecast::of(std::slice::from_ref(&listing), request.limit).unwrap().likely_cut;
+    if own.is_finite() {
+        listing.prospect.bar_lead = request.keys()(guess) - own;
+    }
+    Ok(listing)
 }
 
 /// The recall of a random search under each of the guesses. However its cells are dealt out to holders
