@@ -37,22 +37,24 @@ impl ProbeDepth<'_> {
         [ordinary, deviation]: [f64; 2],
         cut: f64,
     ) -> Shares {
-        let (Bearings { census, floors, reach, group_length, .. }, rule) =
-            (self.bearings, self.rule);
+        let (Bearings { floors, reach, group_length, .. }, rule) = (self.bearings, self.rule);
         let (rotated, is_dot) = (request.rotated(), request.metric == Metric::Dot);
         let length_from = |key: f64| {
             let arm = if is_dot { dot(&rotated, &rotated).sqrt() } else { key.midpoint(cut) };
             ((key - cut) * (arm / group_length)).max(0.0)
         };
-        if length_from(ordinary - 2.0 * deviation) <= rule.remote_lift * f64::from(census.long) {
+        // A probe finds the marks that have its whitened direction. Those are short along axes where rows hardly move.
+        let thing_from =
+            |key: f64| (length_from(key) / group_length) as f32 * self.bearings.whitened_length;
+        let long = (floors[Tier::Long as usize] * floors[Tier::Longest as usize]).sqrt();
+        if thing_from(ordinary - 2.0 * deviation) <= rule.remote_lift * long {
             shares = self.for_own_residuals(shares);
         }
-        let part_of_query = length_from(ordinary) / group_length;
         // Rows that go further its way than the query does come no nearer to it.
-        if !is_dot && part_of_query > 1.0 {
+        if !is_dot && length_from(ordinary) > *group_length {
             return shares;
         }
-        let thing = part_of_query as f32 * self.bearings.whitened_length;
+        let thing = thing_from(ordinary);
         let cosine = thing / thing.hypot(floors[Tier::Long as usize]).max(f32::MIN_POSITIVE);
         match reach.chance(cosine, shares[Tier::Bulk as usize]) < rule.fair_chance {
             true => self.deepened(shares, cosine, rule.faint_chance),
@@ -85,7 +87,8 @@ mod tests {
     const FIRST: Shares = [0.0005; TIERS];
 
     /// The share of the bulk for a prompt whose last hit lies a `gap` before ordinary cells, among residuals of 0.3.
-    fn share_at(gap: f64) -> f32 {
+    /// Whitening makes the prompt so many `times` longer than it does those.
+    fn share_at(gap: f64, times: f32) -> f32 {
         let seed = Seed { direction: Direction::of(vec![1.0]), full_agreement: 12.0 };
         let request = Request {
             query: Approximate { values: vec![1.0; 64], error: 0.0 },
@@ -105,7 +108,7 @@ mod tests {
             residual_length: length,
             from_group: seed.clone(),
             group_length: length,
-            whitened_length: length as f32,
+            whitened_length: times * length as f32,
             from_centre: seed.clone(),
             centre_distance: length,
             of_product: Some(seed),
@@ -118,9 +121,14 @@ mod tests {
 
     #[test]
     fn faint_hits_need_many_lists_and_far_ones_no_more() {
-        let shares = [0.05, 0.12, 0.3, 0.4, 1.0].map(share_at);
+        let shares = [0.05, 0.12, 0.3, 0.4, 1.0].map(|gap| share_at(gap, 1.0));
         assert!(shares.is_sorted_by(|a, b| a >= b), "{shares:?}");
         assert!(shares[1] > 0.2 && shares[2] > 0.04 && shares[3] < 0.02, "{shares:?}");
         assert_eq!(shares[4], FIRST[0]);
+    }
+
+    #[test]
+    fn a_query_along_axes_where_rows_hardly_move_is_not_made_of_their_residuals() {
+        assert!(share_at(0.3, 1.0) > 0.04 && share_at(0.3, 1.4) < 0.02);
     }
 }

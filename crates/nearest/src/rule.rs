@@ -100,7 +100,7 @@ pub struct Rule {
     /// A remote query must have this one to find each residual that it may be made of.
     pub remote_chance: f32,
     /// Such a residual brings its rows nearer by this share of a long one at most.
-    pub remote_lift: f64,
+    pub remote_lift: f32,
     /// A query without a scene, whose first probe had no fair chance to find the faintest thing that would make a
     /// hit, gets this one.
     pub faint_chance: f32,
