@@ -126,7 +126,7 @@ def test_random_examples_equal_numpy_while_the_table_changes(lake, service):
     check_random_requests(service, table, rng)
 
 
-@pytest.mark.parametrize("kind", ["drifting", "noisy copies"])
+@pytest.mark.parametrize("kind", ["drifting", "noisy copies", "copies among stills"])
 def test_recall_is_95_percent_among_many_interleaved_episodes(lake, service, kind, report_figure):
     """Each source numbers its episodes from 0. The rows of one copy have nothing in common."""
     rng, episodes, ticks = np.random.default_rng(3), 2000, 40
@@ -135,6 +135,11 @@ def test_recall_is_95_percent_among_many_interleaved_episodes(lake, service, kin
         values = values.cumsum(axis=1) / 4 + rng.normal(size=(episodes, 1, 32))
     else:
         values = values[np.arange(episodes) % 150] + rng.normal(size=values.shape) / 3
+    if kind == "copies among stills":
+        # These stand still at the copies' means, and so fill the search for an example's mean.
+        stills = np.arange(episodes) % 150 >= 10
+        values[stills] = values[np.arange(episodes) % 10].mean(axis=1, keepdims=True)[stills]
+        values[stills] += rng.normal(size=(stills.sum(), 1, 32)) / 50
     tick, episode = np.divmod(np.arange(episodes * ticks), episodes)
     rows = {"frame_id": np.arange(len(tick)), "source": episode % 50, "episode": episode // 50}
     rows = pa.table(rows | {"tick": tick, "embedding": vectors(values[episode, tick])})
@@ -144,7 +149,8 @@ def test_recall_is_95_percent_among_many_interleaved_episodes(lake, service, kin
     oracle, recalls, clips = Oracle(rows), [], {"by": ["source", "episode"]}
     for length in [2, 8, 16, 30] * 5:
         first = rng.integers(ticks - length + 1)
-        like = f"source = {rng.integers(50)} AND episode = {rng.integers(40)}"
+        copy = 150 * rng.integers(13) + rng.integers(10)
+        like = f"source = {copy % 50} AND episode = {copy // 50}"
         like += f" AND tick BETWEEN {first} AND {first + length - 1}"
         request = {"clips": clips | {"order": "tick"}, "vector": {"like": like}}
         hits = service.search(table, **request)["hits"]

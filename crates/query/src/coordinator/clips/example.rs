@@ -1,12 +1,12 @@
 //! `clips` by example: each group's run of consecutive rows that is most like the example's, best first.
 //!
 //! Ordinary searches, for the example's mean and for its first row, rank the groups by their nearest rows. Every
-//! clip of the first groups is then scored. Those ranks only hint at the clips' own, so the searches go deeper
-//! while the best clips come from late in their lists.
+//! clip of the first groups is then scored. Those ranks only hint at the clips' own, so a search goes deeper
+//! while the best clips come from late in its list.
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use lakepin_blocks::to_bytes;
@@ -29,17 +29,19 @@ use crate::limits::{CLIP_EXAMPLE_ROWS, CLIP_ROWS, DEFAULT_HITS, HITS};
 use crate::protocol::clips::{ANYWHERE, Group, ListedRow, bytes_of_group};
 use crate::protocol::{Matching, RowId};
 
-/// The first searches ask for so many groups a clip, and each later pair for so many times more.
+/// A search goes so many times deeper each time. The first for the mean asks for at least so many groups a clip.
 const GROWTH: usize = 3;
 /// Searches that have found enough clips go deeper no more often. Rows that are noise would never satisfy them.
 const MOST_DEEPENINGS: usize = 3;
 const MOST_DEPTH: usize = GROWTH * HITS;
-/// The searches are deep enough once no more than one of so many best clips is from the later half of their lists.
+/// A group is late if no search has it before this share of its list.
+const LATE_FROM: f64 = 2.0 / 3.0;
+/// The searches are deep enough once no more than one of so many best clips is of a late group.
 const CLIPS_A_LATE_ONE: usize = 10;
 /// The rows of so many groups are listed at a time.
 const LOT_GROUPS: usize = 256;
-/// A group is held in the list to be scored, among the ranks, and with its best clip.
-const GROUP_COPIES: usize = 3;
+/// A group is held in the list to be scored, among those that are done, in both rankings, and with its best clip.
+const GROUP_COPIES: usize = 5;
 
 /// Finds the clips of one query.
 #[derive(Clone, Copy)]
@@ -52,12 +54,20 @@ pub struct ExampleClips<'a> {
     pub progress: &'a PagingProgress,
 }
 
-/// What a search has learnt so far.
+/// What the query has learnt so far.
 struct Findings {
-    /// The best rank that a search has given each group that was scored or need not be.
-    ranks: HashMap<Group, usize>,
+    /// The groups that were scored, or need not be.
+    done: HashSet<Group>,
     best: BestClips,
     memory: Vec<Reservation>,
+}
+
+/// A search for the groups that have the nearest rows.
+struct GroupRanking {
+    aim: Aim,
+    depth: usize,
+    /// Those of its last run.
+    ranks: HashMap<Group, usize>,
 }
 
 impl ExampleClips<'_> {
@@ -74,8 +84,7 @@ impl ExampleClips<'_> {
         let limit = plan.limit.min(HITS.saturating_sub(progress.hits));
         // One more clip tells that another page follows.
         let best = BestClips { clips: Vec::new(), depth: limit.max(DEFAULT_HITS) + 1 };
-        let mut found =
-            Findings { ranks: [(own, 0)].into_iter().collect(), best, memory: Vec::new() };
+        let mut found = Findings { done: [own].into_iter().collect(), best, memory: Vec::new() };
         if is_certain || !self.search(scorer, &mut found, limit).await? {
             self.scan(scorer, &mut found).await?;
         }
@@ -136,25 +145,25 @@ impl ExampleClips<'_> {
         found: &mut Findings,
         limit: usize,
     ) -> Result<bool> {
-        let aims = self.aims(&scorer.example.queries);
-        if aims.is_empty() {
-            return Ok(false);
-        }
-        let (mut depth, mut deepenings) = (self.progress.hits + found.best.depth, 0);
-        loop {
-            depth = MOST_DEPTH.min(GROWTH * depth);
-            let (ranked, is_whole) = self.nearest_groups(&aims, depth).await?;
-            self.score_new(scorer, found, ranked).await?;
-            let Findings { best: BestClips { clips, .. }, ranks, .. } = &*found;
-            let has_enough = clips.len() > limit;
-            let late = clips.iter().filter(|(group, _)| ranks[group] >= depth / 2).count();
-            let is_settled =
-                late * CLIPS_A_LATE_ONE <= clips.len() || deepenings >= MOST_DEEPENINGS;
-            if is_whole || has_enough && is_settled || depth == MOST_DEPTH {
-                return Ok(is_whole || has_enough);
-            }
+        let wanted = self.progress.hits + found.best.depth;
+        let mut rankings = self.rankings(&scorer.example.queries, wanted);
+        let (mut due, mut deepenings) = ((0..rankings.len()).collect_vec(), 0);
+        while !due.is_empty() {
+            let (groups, is_whole) = self.run(&mut rankings, &due).await?;
+            self.score_new(scorer, found, groups).await?;
+            let clips = &found.best.clips;
+            due = match clips.len() > limit {
+                _ if is_whole => return Ok(true),
+                true if deepenings >= MOST_DEEPENINGS => break,
+                true => too_shallow(&rankings, clips.iter().map(|(group, _)| group)),
+                false => (0..rankings.len()).collect(),
+            };
+            due.retain(|at| rankings[*at].depth < MOST_DEPTH);
+            due.iter()
+                .for_each(|at| rankings[*at].depth = MOST_DEPTH.min(GROWTH * rankings[*at].depth));
             deepenings += 1;
         }
+        Ok(found.best.clips.len() > limit)
     }
 
     /// Scores every group that has a matching row.
@@ -164,27 +173,30 @@ impl ExampleClips<'_> {
             too_large("every group has to be scored, and the query matches", "narrow the filter")
         };
         let (listed, _memory) = listed.ok_or_else(too_many)?;
-        self.score_new(scorer, found, listed.into_keys().map(|group| (group, 0)).collect()).await
+        self.score_new(scorer, found, listed.into_keys().collect()).await
     }
 
-    /// The mean finds most clips. The first row finds those whose rows have little in common, and is the one that
-    /// the filter tests.
-    fn aims(self, example: &[Vec<f32>]) -> Vec<Aim> {
+    /// The mean finds most clips, and the longer they are, the less one row tells of them. The first row finds
+    /// those whose rows have little in common, and is the one that the filter tests.
+    fn rankings(self, example: &[Vec<f32>], wanted: usize) -> Vec<GroupRanking> {
         let column = self.vector.column;
         let mean = combined(column.metric, example, &[]);
         let gap = example.iter().map(|row| column.metric.gap(&mean, row)).fold(0.0, f64::max);
-        let aims = [(mean, gap), (example[0].clone(), 0.0)].into_iter();
-        let aims = aims.filter(|(values, _)| column.metric.can_aim_at(values));
-        aims.map(|(values, gap)| Aim::at(column, values, gap)).collect()
+        let groups_a_clip = GROWTH.max(example.len().isqrt() / 2);
+        let aims = [(mean, gap, groups_a_clip * wanted), (example[0].clone(), 0.0, wanted)];
+        let aims = aims.into_iter().filter(|(values, ..)| column.metric.can_aim_at(values));
+        let ranking = |(values, gap, depth): (_, _, usize)| GroupRanking {
+            aim: Aim::at(column, values, gap),
+            depth: depth.min(MOST_DEPTH),
+            ranks: HashMap::default(),
+        };
+        aims.map(ranking).collect()
     }
 
-    /// The first `depth` groups for each of the `aims`, by their best ranks, and whether there are no others.
-    async fn nearest_groups(
-        self,
-        aims: &[Aim],
-        depth: usize,
-    ) -> Result<(Vec<(Group, usize)>, bool)> {
-        let searches = aims.iter().map(async |aim| {
+    /// Runs those `rankings` that are `due`. Gives their groups, nearest first, and whether there are no others.
+    async fn run(self, rankings: &mut [GroupRanking], due: &[usize]) -> Result<(Vec<Group>, bool)> {
+        let searches = due.iter().map(async |at| {
+            let GroupRanking { ref aim, depth, .. } = rankings[*at];
             let aim = Aim { session: fastrand::u64(..), ..aim.clone() };
             let (matching, by) = (self.plan.ranked_by_vector(), &self.lister.clips.by);
             let mut rows = self.cells.candidates(&aim, matching, depth, by).await?;
@@ -193,30 +205,35 @@ impl ExampleClips<'_> {
             Result::Ok(rows.into_iter().unique_by(Candidate::id).take(depth).map(id).collect_vec())
         });
         let lists = try_join_all(searches.collect_vec()).await?;
-        let is_whole = lists.iter().any(|rows| rows.len() < depth);
-        let ranked = lists.into_iter().flat_map(|rows| rows.into_iter().zip(0..));
-        let ranks: HashMap<RowId, usize> = ranked.into_grouping_map().min().into_iter().collect();
-        let (groups, _memory) =
-            self.lister.groups_of(ranks.keys().copied().sorted().collect()).await?;
-        let ranked = groups.into_iter().filter_map(|(group, rows)| {
-            Some((group, *rows.iter().filter_map(|(_, row)| ranks.get(row)).min()?))
-        });
-        Ok((ranked.sorted_by_key(|(_, rank)| *rank).collect(), is_whole))
+        let rows = lists.iter().flatten().copied().sorted_unstable().dedup().collect();
+        let (listed, _memory) = self.lister.groups_of(rows).await?;
+        let of_rows =
+            listed.iter().flat_map(|(group, rows)| rows.iter().map(move |it| (it.1, group)));
+        let (group_of, mut ranked, mut is_whole) = (HashMap::from_iter(of_rows), Vec::new(), false);
+        for (at, rows) in due.iter().zip(lists) {
+            is_whole |= rows.len() < rankings[*at].depth;
+            let ranks =
+                rows.iter().zip(0..).filter_map(|(row, rank)| Some((*group_of.get(row)?, rank)));
+            rankings[*at].ranks =
+                ranks.clone().map(|(group, rank)| (group.clone(), rank)).collect();
+            ranked.extend(ranks);
+        }
+        ranked.sort_by_key(|(_, rank)| *rank);
+        Ok((ranked.into_iter().map(|(group, _)| group).unique().cloned().collect(), is_whole))
     }
 
-    /// Scores those of some `ranked` groups that are new, a lot at a time.
+    /// Scores those of some `groups` that are new, a lot at a time.
     async fn score_new(
         self,
         scorer: ClipScorer<'_>,
         found: &mut Findings,
-        mut ranked: Vec<(Group, usize)>,
+        mut groups: Vec<Group>,
     ) -> Result<()> {
-        ranked
-            .retain(|it| !found.ranks.contains_key(&it.0) && !self.progress.has_seen(id_of(&it.0)));
-        let bytes = ranked.iter().map(|(group, _)| GROUP_COPIES * bytes_of_group(group)).sum();
+        groups.retain(|it| !found.done.contains(it) && !self.progress.has_seen(id_of(it)));
+        let bytes = groups.iter().map(|group| GROUP_COPIES * bytes_of_group(group)).sum();
         found.memory.push(self.lister.dispatch.node.admission.reserve(Use::Clips, bytes)?);
-        found.ranks.extend(ranked.iter().cloned());
-        let mut unread = ranked.chunks(LOT_GROUPS).rev().collect_vec();
+        found.done.extend(groups.iter().cloned());
+        let mut unread = groups.chunks(LOT_GROUPS).rev().collect_vec();
         while let Some(lot) = unread.pop() {
             if self.score_lot(scorer, lot, &mut found.best).await? {
                 continue;
@@ -232,10 +249,10 @@ impl ExampleClips<'_> {
     async fn score_lot(
         self,
         scorer: ClipScorer<'_>,
-        lot: &[(Group, usize)],
+        lot: &[Group],
         best: &mut BestClips,
     ) -> Result<bool> {
-        let groups = lot.iter().map(|(group, _)| group).sorted_unstable().collect_vec();
+        let groups = lot.iter().sorted_unstable().collect_vec();
         let list = |matching| {
             let near = groups.iter().map(|group| (Group::clone(group), ANYWHERE.to_vec()));
             let matching = self.lister.in_groups(matching, groups.iter().copied());
@@ -269,6 +286,23 @@ impl ExampleClips<'_> {
         node.compute(is_light, || ties.iter_mut().for_each(sort)).await;
         Ok(())
     }
+}
+
+/// The indexes of the `rankings` that have found the late ones of the `best` groups, if those are too many.
+fn too_shallow<'a>(
+    rankings: &[GroupRanking],
+    best: impl ExactSizeIterator<Item = &'a Group>,
+) -> Vec<usize> {
+    let most_late = best.len() / CLIPS_A_LATE_ONE;
+    let earliest = |group: &Group| {
+        let share = |it: &GroupRanking| {
+            it.ranks.get(group).map_or(1.0, |rank| *rank as f64 / it.depth as f64)
+        };
+        rankings.iter().map(share).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))
+    };
+    let late = best.filter_map(earliest).filter(|(_, share)| *share >= LATE_FROM).collect_vec();
+    let has_too_many = late.len() > most_late;
+    late.into_iter().map(|(at, _)| at).filter(|_| has_too_many).sorted().dedup().collect()
 }
 
 /// What tells a group's hit from others in a cursor.
