@@ -1,12 +1,19 @@
 //! The order of a sample. The docs give its hash, and kept sets depend on that, so it never changes.
 
+use std::sync::Arc;
+
+use lakepin_segment::RowSet;
+use lakepin_segment::filter::KeyColumn;
+
 /// A row's hash, and its number.
 type Hashed = (u64, u32);
 
-/// That of a row whose key's columns have these `digests`.
-#[inline]
-pub(super) fn hash(seed: u64, digests: impl Iterator<Item = u64>) -> u64 {
-    digests.fold(split_mix(seed), |hash, digest| split_mix(hash ^ digest))
+/// Gathers the rows that tie at a `start`, and the first `depth` beyond it up to a `last` hash, in whole ties.
+pub(super) struct FirstHashes {
+    start: Option<u64>,
+    last: u64,
+    depth: usize,
+    held: Vec<Hashed>,
 }
 
 /// The first number that SplitMix64 gives for this `state`.
@@ -18,40 +25,65 @@ fn split_mix(state: u64) -> u64 {
     bits ^ bits >> 31
 }
 
-/// In order, the `rows` that tie at `start`, and the first `depth` beyond it up to `last`, in whole ties.
-/// There are none once it may not hold them: it asks whether there `is_room` for so many bytes.
-pub(super) fn first(
-    rows: impl Iterator<Item = Hashed>,
-    (start, mut last): (Option<u64>, u64),
-    depth: usize,
-    is_room: impl Fn(usize) -> bool,
-) -> Vec<Hashed> {
-    let keep_first = |held: &mut Vec<Hashed>, last: u64| {
-        let wanted = depth + held.iter().filter(|(hash, _)| Some(*hash) == start).count();
-        if held.len() <= wanted {
-            return last;
-        }
-        let (_, &mut (last, _), _) = held.select_nth_unstable(wanted.saturating_sub(1));
-        held.retain(|(hash, _)| *hash <= last);
-        last
-    };
-    let (least, mut held) = (start.unwrap_or(0), Vec::new());
-    for row @ (hash, _) in rows {
-        if hash > last || hash < least {
-            continue;
-        }
-        if held.len() == held.capacity() {
-            last = keep_first(&mut held, last);
-            held.reserve_exact(held.len().max(64));
-            if !is_room(held.capacity() * size_of::<Hashed>()) {
-                return Vec::new();
-            }
-        }
-        held.extend((hash <= last).then_some(row));
+impl FirstHashes {
+    pub fn new(start: Option<u64>, last: u64, depth: usize) -> Self {
+        Self { start, last, depth, held: Vec::new() }
     }
-    keep_first(&mut held, last);
-    held.sort_unstable();
-    held
+
+    /// Those of some `rows`, in order, for a `seed` and the `columns` of a key. There are none once it may not hold
+    /// them: it asks whether there `is_room` for so many bytes.
+    pub fn of_rows(
+        mut self,
+        rows: &RowSet,
+        (seed, columns): (u64, &[Arc<KeyColumn>]),
+        is_room: impl Fn(usize) -> bool,
+    ) -> Vec<Hashed> {
+        let mut hashes = Vec::new();
+        rows.for_each_lot(|rows| {
+            hashes.clear();
+            hashes.resize(rows.len(), split_mix(seed));
+            for column in columns {
+                column.add_groups(rows, &mut hashes, |hash, digest| split_mix(hash ^ digest));
+            }
+            self.add(hashes.iter().copied().zip(rows.iter().copied()), &is_room)
+        });
+        self.finish()
+    }
+
+    /// If there is no room, it drops all rows and is false.
+    fn add(&mut self, rows: impl Iterator<Item = Hashed>, is_room: impl Fn(usize) -> bool) -> bool {
+        let least = self.start.unwrap_or(0);
+        for row @ (hash, _) in rows {
+            if hash > self.last || hash < least {
+                continue;
+            }
+            if self.held.len() == self.held.capacity() {
+                self.keep_first();
+                self.held.reserve_exact(self.held.len().max(64));
+                if !is_room(self.held.capacity() * size_of::<Hashed>()) {
+                    self.held = Vec::new();
+                    return false;
+                }
+            }
+            self.held.extend((hash <= self.last).then_some(row));
+        }
+        true
+    }
+
+    fn finish(mut self) -> Vec<Hashed> {
+        self.keep_first();
+        self.held.sort_unstable();
+        self.held
+    }
+
+    fn keep_first(&mut self) {
+        let Self { start, last, depth, held } = self;
+        let wanted = *depth + held.iter().filter(|(hash, _)| Some(*hash) == *start).count();
+        if held.len() > wanted {
+            *last = held.select_nth_unstable(wanted.saturating_sub(1)).1.0;
+            held.retain(|(hash, _)| hash <= last);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -71,11 +103,12 @@ mod tests {
             let sorted = rows.iter().filter(|it| Some(it.0) >= start && it.0 <= last).sorted();
             let end = sorted.clone().filter(|it| Some(it.0) > start).nth(depth - 1);
             let expected = sorted.filter(|it| end.is_none_or(|end| it.0 <= end.0)).copied();
-            assert_eq!(
-                first(rows.iter().copied(), (start, last), depth, |_| true),
-                expected.collect_vec()
-            );
+            let mut first = FirstHashes::new(start, last, depth);
+            assert!(rows.chunks(300).all(|rows| first.add(rows.iter().copied(), |_| true)));
+            assert_eq!(first.finish(), expected.collect_vec());
         }
-        assert_eq!(first((0..10_000).map(|row| (7, row)), (None, 9), 1, |bytes| bytes < 9000), []);
+        let mut first = FirstHashes::new(None, 9, 1);
+        assert!(!first.add((0..10_000).map(|row| (7, row)), |bytes| bytes < 9000));
+        assert_eq!(first.finish(), []);
     }
 }

@@ -8,9 +8,10 @@ use lakepin_segment::RowSet;
 use lakepin_segment::filter::Key;
 use lakepin_segment::text::{self, Statistics, TextQuery};
 
+use super::SegmentMatches;
 use super::first::First;
 use super::matching::DistinctValues;
-use super::{SegmentMatches, sample};
+use super::sample::FirstHashes;
 use crate::protocol::{Order, SortKey};
 
 /// Rows of one scope with one sort key.
@@ -142,11 +143,9 @@ impl First<'_> {
             let columns =
                 all(key.iter().map(|field| DistinctValues::column(reads, mounted, *field)))?;
             go_on(rows.len() as usize)?;
-            let hashed = rows
-                .iter()
-                .map(|row| (sample::hash(seed, columns.iter().map(|it| it.group(row))), row));
             let first =
-                sample::first(hashed, (start, last), depth, |more| self.covers(bytes + more));
+                FirstHashes::new(start, last, depth)
+                    .of_rows(rows, (seed, &columns), |more| self.covers(bytes + more));
             unmerged_rows += first.len();
             for tied in first.chunk_by(|a, b| a.0 == b.0) {
                 let rows = RowSet::from_sorted(tied.iter().map(|(_, row)| *row));

@@ -217,6 +217,25 @@ impl KeyColumn {
         self.groups[self.rank(row)]
     }
 
+    /// Has `add` take the group of each of some `rows` into that row's item of `sums`.
+    #[inline]
+    pub fn add_groups(&self, rows: &[u32], sums: &mut [u64], add: impl Fn(u64, u64) -> u64) {
+        fn by_ranks<R: Copy + Into<u32>>(
+            (ranks, groups): (&[R], &[u64]),
+            (rows, sums): (&[u32], &mut [u64]),
+            add: impl Fn(u64, u64) -> u64,
+        ) {
+            for (sum, &row) in sums.iter_mut().zip(rows) {
+                let rank = ranks.get(row as usize).map_or(0, |&rank| rank.into());
+                *sum = add(*sum, groups[rank as usize]);
+            }
+        }
+        match &self.ranks {
+            Either::Left(ranks) => by_ranks((ranks, &self.groups), (rows, sums), add),
+            Either::Right(ranks) => by_ranks((ranks, &self.groups), (rows, sums), add),
+        }
+    }
+
     /// The rows of `among` whose group is `wanted`.
     pub fn rows_of(&self, among: &RowSet, wanted: impl Fn(u64) -> bool) -> RowSet {
         let wanted = self.groups.iter().map(|group| wanted(*group)).collect_vec();
