@@ -2,7 +2,9 @@
 //! a key the values that another table has for it.
 
 use foldhash::HashMap;
-use itertools::Itertools;
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
+use itertools::{Itertools, izip};
 use lakepin_blocks::{ITEM_STEPS, Result, go_on};
 
 use super::expression::Expression;
@@ -59,9 +61,34 @@ impl Grouping {
 /// What one expression of another table is for each of its keys.
 #[derive(Default)]
 pub struct JoinedValues {
-    /// By tuple. A list has any number of values, and all else has one.
-    by_key: HashMap<Box<[u8]>, Vec<Option<Key>>>,
+    /// Each once.
+    values: IndexSet<Option<Key>, RandomState>,
+    /// By tuple, the numbers of its values.
+    by_key: HashMap<Box<[u8]>, Numbers>,
     bytes: usize,
+}
+
+/// A list has any number of values, and all else has one.
+enum Numbers {
+    One([u32; 1]),
+    Any(Vec<u32>),
+}
+
+impl Numbers {
+    fn as_slice(&self) -> &[u32] {
+        match self {
+            Self::One(number) => number,
+            Self::Any(numbers) => numbers,
+        }
+    }
+
+    fn push(&mut self, number: u32) {
+        match self {
+            Self::Any(numbers) if numbers.is_empty() => *self = Self::One([number]),
+            Self::Any(numbers) => numbers.push(number),
+            Self::One([first]) => *self = Self::Any(vec![*first, number]),
+        }
+    }
 }
 
 impl JoinedValues {
@@ -69,13 +96,26 @@ impl JoinedValues {
     pub fn add(&mut self, groups: &Totals, key_parts: usize) {
         const BYTES_A_GROUP: usize = 256;
         let mut tuple = Vec::new();
+        self.values.insert(None);
         for (parts, _) in groups.in_any_order() {
             write_tuple(parts[..key_parts].iter().copied(), &mut tuple);
             let value = parts.get(key_parts).copied();
             let text_bytes = value.into_iter().flatten().map(Key::text_len).sum::<usize>();
             self.bytes += BYTES_A_GROUP + tuple.len() + text_bytes;
-            self.by_key.entry(tuple[..].into()).or_default().extend(value.cloned());
+            let numbers = self.by_key.entry(tuple[..].into()).or_insert(Numbers::Any(Vec::new()));
+            if let Some(value) = value {
+                numbers.push(self.values.insert_full(value.clone()).0 as u32);
+            }
         }
+    }
+
+    /// The numbers of the values of a key's `tuple`. A key that the table lacks has null, which is number 0.
+    fn numbers_of(&self, tuple: &[u8]) -> &[u32] {
+        self.by_key.get(tuple).map_or(&[0], Numbers::as_slice)
+    }
+
+    fn value(&self, number: u32) -> &Option<Key> {
+        self.values.get_index(number as usize).unwrap_or(&None)
     }
 
     /// Its memory.
@@ -147,43 +187,75 @@ impl<'a> JoinedGrouping<'a> {
         };
         let by = origins(&mut self.whole.by.iter().map(Some));
         let measured = origins(&mut self.whole.measures.iter().map(Measure::expression));
-        let (mut groups, mut bytes, mut tuple) = (HashMap::default(), 0, Vec::new());
-        for (parts, totals) in own.in_any_order() {
-            let mut values_of = |origin: &'_ Origin<'_>| -> Vec<Option<Key>> {
-                match origin {
-                    Origin::Own(place) => vec![parts[*place].clone()],
-                    Origin::Joined(key, values) => {
-                        write_tuple(key.iter().map(|place| parts[*place]), &mut tuple);
-                        values.by_key.get(&tuple[..]).cloned().unwrap_or_else(|| vec![None])
-                    }
-                }
-            };
+        let own_values = own.values().collect_vec();
+        let value_of = |origin: &Origin<'_>, number: u32| match origin {
+            Origin::Own(place) => own_values[*place][number as usize].clone(),
+            Origin::Joined(_, values) => values.value(number).clone(),
+        };
+        // The own groups are many, so nothing is allocated for each.
+        let (mut groups, mut bytes) = (IndexMap::<Vec<u32>, Vec<Total>, RandomState>::default(), 0);
+        let (mut tuple, mut choices, mut key, mut added) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        'own: for (parts, totals) in own.numbered() {
             let rows = if let Some(Total::Sum(Some(rows))) = totals.last() { *rows } else { 0 };
-            let of_measure = |(origin, measure): (&Origin, &Measure)| match origin {
-                Origin::Own(place) => totals[*place].clone(),
-                joined => measure.of_equal_rows(values_of(joined).pop().flatten(), rows),
-            };
-            let added = measured.iter().zip(&self.whole.measures).map(of_measure).collect_vec();
-            for key in by.iter().map(values_of).multi_cartesian_product() {
+            added.clear();
+            added.extend(izip!(&measured, &self.whole.measures).map(|(origin, measure)| {
+                if let Origin::Own(place) = origin {
+                    return totals[*place].clone();
+                }
+                let number = origin.numbers(parts, &own_values, &mut tuple).last();
+                measure.of_equal_rows(number.and_then(|it| value_of(origin, *it)), rows)
+            }));
+            choices.clear();
+            choices.extend(by.iter().map(|origin| origin.numbers(parts, &own_values, &mut tuple)));
+            let combinations = choices.iter().map(|it| it.len()).fold(1, usize::saturating_mul);
+            for mut combination in 0..combinations {
                 go_on(ITEM_STEPS)?;
                 if groups.len() > most_groups || !covers(bytes) {
-                    return Ok(Totals::of_groups(by.len(), groups));
+                    break 'own;
                 }
-                let sums: &mut Vec<Total> = groups.entry(key).or_insert_with_key(|key: &Vec<_>| {
-                    let text_bytes = key.iter().flatten().map(Key::text_len).sum::<usize>();
-                    let zeros = self.whole.zeros();
+                key.clear();
+                for numbers in &choices {
+                    key.push(numbers[combination % numbers.len()]);
+                    combination /= numbers.len();
+                }
+                let group = groups.get_index_of(&key).unwrap_or_else(|| {
+                    let values = izip!(&by, &key).filter_map(|(origin, it)| value_of(origin, *it));
+                    let (text_bytes, zeros) =
+                        (values.map(|it| it.text_len()).sum::<usize>(), self.whole.zeros());
                     bytes += 2 * (Totals::bytes_of(key.len() + zeros.len() + 1) + text_bytes);
                     bytes += zeros.iter().map(Total::varying_bytes).sum::<usize>();
-                    zeros
+                    groups.insert_full(key.clone(), zeros).0
                 });
-                for (sum, more) in sums.iter_mut().zip(&added) {
+                for (sum, more) in groups[group].iter_mut().zip(&added) {
                     bytes -= sum.varying_bytes();
                     *sum += more.clone();
                     bytes += sum.varying_bytes();
                 }
             }
         }
-        Ok(Totals::of_groups(by.len(), groups))
+        let with_values = |(key, totals): (Vec<u32>, _)| {
+            (izip!(&by, key).map(|(origin, number)| value_of(origin, number)).collect(), totals)
+        };
+        Ok(Totals::of_groups(by.len(), groups.into_iter().map(with_values)))
+    }
+}
+
+impl<'a> Origin<'a> {
+    /// The numbers of its values in the own group whose `parts` are numbers of the `own_values`.
+    fn numbers(
+        &self,
+        parts: &'a [u32],
+        own_values: &[&[Option<Key>]],
+        tuple: &mut Vec<u8>,
+    ) -> &'a [u32] {
+        match self {
+            Self::Own(place) => &parts[*place..=*place],
+            Self::Joined(key, values) => {
+                write_tuple(key.iter().map(|at| &own_values[*at][parts[*at] as usize]), tuple);
+                values.numbers_of(tuple)
+            }
+        }
     }
 }
 

@@ -228,11 +228,15 @@ impl Totals {
 
     /// Each group's key and totals.
     pub fn in_any_order(&self) -> impl Iterator<Item = (Vec<&Option<Key>>, &[Total])> {
+        self.numbered().map(|(key, totals)| (values_of(&self.values, key).collect(), totals))
+    }
+
+    /// The same, with indexes among its [`Self::values`] as keys.
+    pub(super) fn numbered(&self) -> impl Iterator<Item = (&[u32], &[Total])> {
         let (keys, totals, count) = (self.keys.items(), &self.totals, self.count());
-        (0..count).map(move |group| {
-            let key = values_of(&self.values, &keys[cells(keys, count, group)]);
-            (key.collect(), &totals[cells(totals, count, group)])
-        })
+        let [parts, measures] = [keys.len(), totals.len()].map(|cells| cells / count.max(1));
+        (0..count)
+            .map(move |it| (&keys[it * parts..][..parts], &totals[it * measures..][..measures]))
     }
 
     /// The number of groups.
