@@ -63,6 +63,14 @@ impl Posting<'_> {
     }
 
     #[inline]
+    pub fn meets(self, bits: &RowBits) -> Result<bool> {
+        match self {
+            Self::Row(row) => Ok(bits.contains(row)),
+            Self::Encoded(bytes) => bits.meets_encoded(bytes),
+        }
+    }
+
+    #[inline]
     pub fn count_among(self, bits: &RowBits) -> Result<u32> {
         match self {
             Self::Row(row) => Ok(bits.contains(row).into()),
@@ -104,9 +112,12 @@ impl<'a> ParsedBin<'a> {
 
 /// Whether a bin has any of the rows in `bits`, which is found without parsing its keys.
 pub(super) fn holds_any(payload: &[u8], rows: u32, bits: &RowBits) -> Result<bool> {
-    let mut count = 0;
-    for_each_posting(payload, rows, |posting| posting.count_among(bits).map(|n| count |= n))?;
-    Ok(count > 0)
+    let mut is_met = false;
+    for_each_posting(payload, rows, |posting| {
+        is_met = is_met || posting.meets(bits)?;
+        Ok(())
+    })?;
+    Ok(is_met)
 }
 
 /// Visits a bin's postings, and returns its stored keys.

@@ -91,7 +91,7 @@ impl FilterPart {
             let (payload, mut found) = (self.inlined.bytes(reads, object, bin.block)?, Vec::new());
             if holds_any(&payload, self.rows, &bits)? {
                 for (key, posting) in ParsedBin::parse(&payload, self.rows)?.iter() {
-                    if posting.count_among(&bits)? > 0 && domain.at(key).0 {
+                    if posting.meets(&bits)? && domain.at(key).0 {
                         found.extend(selected.value(key));
                     }
                 }

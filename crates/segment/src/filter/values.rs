@@ -116,7 +116,7 @@ impl FilterPart {
                 return Ok(false);
             }
             for (key, posting) in walk.ordered(ParsedBin::parse(&payload, self.rows)?.iter()) {
-                if walk.is_ahead(key) && posting.count_among(bits)? > 0 {
+                if walk.is_ahead(key) && posting.meets(bits)? {
                     let mut rows = Vec::new();
                     posting.for_each(self.rows, |row| rows.push(row))?;
                     rows.retain(|&row| bits.contains(row));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lakepin_blocks::Result;
 
-use super::encoding::for_each_word;
+use super::encoding::{any_word, for_each_word};
 use super::{RowSet, WORD_ROWS, bits_below};
 
 /// Gathers a segment's rows in any order, in one bit a row.
@@ -48,6 +48,12 @@ impl RowBits {
         let mut count = 0;
         let add = |place, word: u64| count += (self.words[place as usize] & word).count_ones();
         for_each_word(bytes, self.rows, add).map(|()| count)
+    }
+
+    /// Whether it holds any row of an encoded set.
+    #[inline]
+    pub fn meets_encoded(&self, bytes: &[u8]) -> Result<bool> {
+        any_word(bytes, self.rows, |(place, word)| self.words[place as usize] & word != 0)
     }
 
     /// Adds the rows of `set`.

@@ -88,6 +88,27 @@ pub(super) fn for_each_word(
     Ok(())
 }
 
+/// Whether a stored set has a word that `passes`, with its place. It reads no further than that.
+#[inline]
+pub(super) fn any_word(
+    mut bytes: &[u8],
+    rows: u32,
+    passes: impl Fn((u32, u64)) -> bool,
+) -> Result<bool> {
+    if let Some(words) = bitmap(bytes, rows)? {
+        return Ok((0..).zip(words.iter().copied().map(u64::from_le_bytes)).any(passes));
+    }
+    let mut end = 0;
+    while !bytes.is_empty() {
+        let run = take_run(&mut bytes, end, rows)?;
+        end = run.end;
+        if words_of_run(run).any(&passes) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Removes a run from the front of `bytes`, given the `end` of the one before.
 #[inline(always)]
 pub(super) fn take_run(bytes: &mut &[u8], end: u32, rows: u32) -> Result<Range<u32>> {
