@@ -126,6 +126,7 @@ impl KeyList {
 }
 
 /// Looks up ascending keys, each in steps that grow with its distance from the last.
+#[derive(Clone, Copy)]
 pub(super) struct KeySeeker<'a> {
     pages: &'a [Arc<KeyPage>],
     /// In the first of the `pages`.

@@ -59,6 +59,7 @@ impl FilterColumns<'_> {
     ) -> Result<()> {
         let values = self.values_of(&[by, order.as_slice()].concat())?;
         let (mut groups, mut ranks) = (HashMap::<Vec<u32>, usize>::default(), Vec::new());
+        let (mut last_ranks, mut last_group) = (Vec::new(), 0);
         go_on(among.len() as usize)?;
         for row in among.iter() {
             ranks.clear();
@@ -67,11 +68,16 @@ impl FilterColumns<'_> {
             let Some(Key::Number(value)) = value.filter(|_| !ranks.contains(&0)) else {
                 continue;
             };
-            let group = groups.get(&ranks).map(|number| (*number, None)).unwrap_or_else(|| {
+            let known =
+                ranks.iter().eq(&last_ranks).then_some(last_group).filter(|_| !groups.is_empty());
+            let known = known.or_else(|| groups.get(&ranks).copied());
+            let group = known.map(|number| (number, None)).unwrap_or_else(|| {
                 groups.insert(ranks.clone(), groups.len());
                 let keys = (0..by.len()).map(|column| Some(values.value(column, row)?.owned()));
                 (groups.len() - 1, keys.collect())
             });
+            last_group = group.0;
+            std::mem::swap(&mut ranks, &mut last_ranks);
             if !visit(group, value, row) {
                 break;
             }
@@ -81,23 +87,34 @@ impl FilterColumns<'_> {
 
     /// The rows whose tuple of `fields` is `listed`. Takes one wave.
     pub(super) fn rows_with_tuples(self, fields: &[i32], listed: &KeyList) -> Result<RowSet> {
-        let (values, mut tuple, mut found) = (self.values_of(fields)?, Vec::new(), Vec::new());
-        let mut is_listed = |row, parts| {
-            tuple.clear();
-            values.write(row, 0..parts, &mut tuple);
-            listed
-                .seeker()
-                .first_from(Key::Bytes(&tuple))
-                .is_some_and(|it| it.bytes().starts_with(&tuple))
-        };
-        // The first column, such as an episode's, rules most rows out.
-        let mut by_first = HashMap::default();
+        let (values, mut found) = (self.values_of(fields)?, Vec::new());
+        let (mut tuple, mut last_tuple) = (Vec::new(), Vec::new());
+        // The first column, such as an episode's, rules most rows out, and tells where the others' tuples lie.
+        let (mut by_first, mut run) = (HashMap::default(), None);
         for row in 0..self.rows {
             if row.is_multiple_of(WORD_ROWS) {
                 go_on(ITEM_STEPS)?;
             }
-            let may_be = *by_first.entry(values.rank(0, row)).or_insert_with(|| is_listed(row, 1));
-            found.extend((may_be && is_listed(row, fields.len())).then_some(row));
+            let rank = values.rank(0, row);
+            if run.is_none_or(|(of_run, _)| of_run != rank) {
+                let start = by_first.entry(rank).or_insert_with(|| {
+                    tuple.clear();
+                    values.write(row, 0..1, &mut tuple);
+                    let mut seeker = listed.seeker();
+                    let first = seeker.first_from(Key::Bytes(&tuple));
+                    first.is_some_and(|it| it.bytes().starts_with(&tuple)).then_some(seeker)
+                });
+                run = Some((rank, start.map(|start| [start; 2])));
+            }
+            let Some((_, Some([start, seeker]))) = &mut run else { continue };
+            tuple.clear();
+            values.write(row, 0..fields.len(), &mut tuple);
+            if tuple < last_tuple {
+                *seeker = *start;
+            }
+            let next = seeker.first_from(Key::Bytes(&tuple));
+            found.extend((next == Some(Key::Bytes(&tuple))).then_some(row));
+            std::mem::swap(&mut tuple, &mut last_tuple);
         }
         Ok(RowSet::from_sorted(found))
     }
@@ -112,6 +129,7 @@ impl FilterColumns<'_> {
 }
 
 impl RowValues {
+    #[inline]
     fn rank(&self, column: usize, row: u32) -> u32 {
         self.0[column].as_ref().map_or(0, |it| it.rank_at(row / WORD_ROWS, row % WORD_ROWS))
     }
