@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::{ITEM_STEPS, ObjectId, Reads, Result, StoredInput, all, go_on};
 
 use super::elements::{LAYERS, Multiplicities};
@@ -247,11 +248,17 @@ impl ElementSearch<'_> {
                 Ok(found)
             }
             Quantifier::Count(wanted) => {
+                let holds_for = |count: u32| wanted.holds_for(Key::Number(count.into()));
+                let verdicts = all((1..=longest).map(holds_for))?;
                 let (lists, mut counts) = (self.with_lengths(0, None), Multiplicities::default());
-                all(
-                    (0..longest).map(|position| self.passing_at(position).map(|it| counts.add(it)))
-                )?;
-                counts.rows_where(lists?, |count| wanted.holds_for(Key::Number(count.into())))
+                // Most filters ask only whether any element passes.
+                let add = match verdicts.iter().all_equal() {
+                    true => Multiplicities::add_up_to_one,
+                    false => Multiplicities::add,
+                };
+                let positions = (0..longest).map(|position| self.passing_at(position));
+                all(positions.map(|passing| passing.map(|it| add(&mut counts, it))))?;
+                counts.rows_where(lists?, holds_for)
             }
         }
     }
