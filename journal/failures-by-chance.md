@@ -24,6 +24,8 @@ So load was not the cause. Both tests below had been made wrong by a change of t
 |---|---|---|
 | The node that the store refuses, in `test_handover.py`, and that file's fixture | They waited until a query called all five nodes. Since [the sides](taking-turns.md), a light query calls three. Of 600 queries on a settled or restarted cluster, none called five. It happened only while second owners were cold, or when a queue turned calls aside, so the test failed in the quiet end of a run. Its bound of four nodes had also stopped showing anything | They count with a ranking of 200 rows, which calls every first owner |
 | The short run of `promises` | One request of the kind `within` in 18 had both `distinct_by` and `group_by`, which is refused since [W229](bugs/W229-fields-that-were-ignored.md). The checker took that for an untrue error | Such a request leaves out `distinct_by` |
+| The history of the large table | Most likely its checker, which counted one missed row many times | [B400](bugs/B400-one-missed-row-failed-a-history.md) |
+| The two followers, in `test_since.py` | Each round adds a second row for five keys of the round before. The command asks once a second, and when it passed over a round, both rows of those keys were rightly new | The test waits for the command's output after each round |
 
 No other test needs a light query to call all nodes. The requests of `promises`, `history` and `audit` were held against every rule in `api/pairs.rs` by reading, and break no other.
 

@@ -64,6 +64,19 @@ tests were wrong. Each replacement was checked by a model that had not written i
 | Spark's schema changes | [Spark does not retry them](real-writers.md#sparks-schema-changes-do-not-retry) | Only `ALTER TABLE` is repeated |
 | Random histories | After a rollback to a head that the nodes had yet to leave, they may still serve the heads in between | Those answers are checked against their own snapshots |
 
+## The queries of release 0.6.0
+
+Beside its usual queries, a history sends a tenth as many with tests of list elements, samples, distinct counts, clips with steps, joins and `since`. They have their own random stream, and the table's new list column has its own too, so a seed still draws what it drew before.
+
+| Choice | Why |
+|---|---|
+| The table is joined with itself, mostly as another snapshot had it | A second table would need a second writer, catalog and archive. This way the other side is also compacted, rolled back and expired |
+| The second snapshot of a join or of `since` is judged as a query of that snapshot would be | The rules for true refusals and for cursors under expiry then hold for it unchanged |
+| Such a query is not owed an answer | Like any that names a snapshot, it may wait for a version. A run fails if one of the six kinds is never answered |
+
+Twelve planted errors must be caught. With ten times the share, the first ten runs found no wrong row, but a panic and two untrue refusals: [H401](bugs/H401-a-lost-node-that-leaves.md), [B402](bugs/B402-since-denied-an-ancestor.md) and [B403](bugs/B403-one-querys-snapshot-failed-a-batch.md).
+`mine` with `per`, clips by example, and exports of these queries are not asked for.
+
 ## The latest long runs
 
 ```sh
