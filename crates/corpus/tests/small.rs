@@ -198,6 +198,23 @@ fn a_query_along_the_axes_that_the_directory_codes_in_one_bit() {
     hold_with(flags, "arms:512", "^left arm$", (475_000, 9800, 7.4));
 }
 
+#[test]
+fn scans_that_wait_for_the_disk_choose_the_same_rows() {
+    for case in ["reference", "scenes:dot"] {
+        let [warm, waiting] = ["", "--from-disk"].map(|flag| {
+            let flags = format!("corpus --rows=60000 --queries=4 --nodes=3 --stripes=2 {flag}");
+            let settings = Settings::parse_from(flags.split_whitespace());
+            let ways = measure(&case.parse().unwrap(), &settings).unwrap().ways;
+            ways.into_iter().flat_map(|it| it.1).collect::<Vec<_>>()
+        });
+        for (warm, waiting) in warm.iter().zip(&waiting) {
+            assert_eq!(warm.digest, waiting.digest, "{case}: {}", warm.kind);
+        }
+        let [warm, waiting] = [warm, waiting].map(|it| Measured::mean(case, &it).work.rows);
+        assert!(waiting > warm, "{case}: no scan went on after a wave");
+    }
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();
