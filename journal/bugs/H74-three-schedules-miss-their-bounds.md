@@ -64,4 +64,4 @@ All of the first 1,000 schedules now pass, with a worst share of 0.32. The other
 `most_queries_are_answered_while_both_owners_of_a_segment_are_ten_times_slower` and a unit test of the router hold this.
 
 Before this, the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, and a test expected that. Just after this fix none of 4,000 streams missed, so that test was deleted, although nothing had been aimed at its cause.
-It was later brought back as one that must pass, and failed: of the streams 1,260 to 2,999, stream 1,976 misses, with 430 ms. So the cause is still there, and `the_same_holds_with_every_stream` is again expected to fail. It begins with that stream, since all of them take nine minutes of CPU time.
+It was later brought back as one that must pass, and failed: of the streams 1,260 to 2,999, stream 1,976 misses, with 430 ms. That miss was not traced. It came after further changes of the policies, which give each seed other streams: a build from before them had found none when it was stopped after eight minutes. So `the_same_holds_with_every_stream` is again expected to fail. It begins with that stream, since all of them take nine minutes of CPU time.
