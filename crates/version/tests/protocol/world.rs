@@ -224,6 +224,7 @@ impl World {
         let mut lake = self.lake.lock();
         let conflict = |error: iceberg::Error| Error::Conflict(error.to_string());
         requirements.iter().try_for_each(|r| r.check(Some(&lake.metadata))).map_err(conflict)?;
+        let adds_snapshot = updates.iter().any(|it| matches!(it, TableUpdate::AddSnapshot { .. }));
         let builder = lake.metadata.clone().into_builder(Some(lake.location()));
         let builder =
             updates.into_iter().try_fold(builder, |builder, update| update.apply(builder));
@@ -234,7 +235,14 @@ impl World {
         lake.file = lake.commits;
         if let Some(epoch_ms) = lake.epoch_ms {
             let mut json = serde_json::to_value(&lake.metadata).unwrap();
-            json["last-updated-ms"] = (epoch_ms + lake.commits as i64).into();
+            let at = serde_json::Value::from(epoch_ms + lake.commits as i64);
+            // The library dates a rollback by the wall clock, and refuses a file that is a minute older.
+            let is_by_wall_clock = !adds_snapshot && head != lake.metadata.current_snapshot_id();
+            let log = json.get_mut("snapshot-log").and_then(|log| log.as_array_mut());
+            if let Some(entry) = log.and_then(|log| log.last_mut()).filter(|_| is_by_wall_clock) {
+                entry["timestamp-ms"] = at.clone();
+            }
+            json["last-updated-ms"] = at;
             lake.metadata = serde_json::from_value(json).unwrap();
         }
         lake.json = serde_json::to_vec(&lake.metadata).unwrap().into();
