@@ -39,4 +39,4 @@ A step that is 49 times as common costs four to five times as much. The first se
 
 - Every page lists the rarest step again, from its own first group on.
 - The other steps are still matched in whole segments, and each of their rows in a wanted group is looked at.
-- Clips by example were not built, and are refused.
+- [Clips by example](clips-by-example.md) have an entry of their own.
