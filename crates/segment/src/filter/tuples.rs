@@ -1,7 +1,7 @@
 //! The values that a row has in several columns, as one key.
 
 use foldhash::HashMap;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use lakepin_blocks::{ITEM_STEPS, Result, all, go_on};
 
 use super::by_row::{ValueRuns, WORD_ROWS};
@@ -50,24 +50,38 @@ impl FilterColumns<'_> {
 
     /// Shows `visit` each row `among` some that has a value in all of `by` and a number in `order`, while it
     /// returns true. It gets the number of the row's group, the group's values at its first row, that
-    /// number of `order`, or 0 without one, and the row. Groups are numbered from 0 as they come. Takes one wave.
+    /// number of `order`, or 0 without one, and the row. Groups are numbered from 0 as they come. Takes two waves at most.
     pub fn for_each_in_group(
         self,
         (by, order): (&[i32], Option<i32>),
         among: &RowSet,
         mut visit: impl FnMut((usize, Option<Vec<Key>>), i128, u32) -> bool,
     ) -> Result<()> {
-        let values = self.values_of(&[by, order.as_slice()].concat())?;
+        let few = order
+            .and_then(self.part_of)
+            .map(|it| it.numbers_of_few(self.reads, self.object, among));
+        let values = self.values_of(by);
+        let few = few.transpose()?.flatten();
+        let of_order = self.values_of(order.filter(|_| few.is_none()).as_slice());
+        let (values, of_order) = (values?, of_order?);
+        let number_of =
+            |row| match order.map_or(Some(Key::Number(0)), |_| of_order.value(0, row))? {
+                Key::Number(number) => Some((row, number)),
+                Key::Bytes(_) => None,
+            };
+        let numbers = match few {
+            Some(few) => Either::Left(few.into_iter()),
+            None => Either::Right(among.iter().filter_map(number_of)),
+        };
         let (mut groups, mut ranks) = (HashMap::<Vec<u32>, usize>::default(), Vec::new());
         let (mut last_ranks, mut last_group) = (Vec::new(), 0);
         go_on(among.len() as usize)?;
-        for row in among.iter() {
+        for (row, value) in numbers {
             ranks.clear();
             ranks.extend((0..by.len()).map(|column| values.rank(column, row)));
-            let value = order.map_or(Some(Key::Number(0)), |_| values.value(by.len(), row));
-            let Some(Key::Number(value)) = value.filter(|_| !ranks.contains(&0)) else {
+            if ranks.contains(&0) {
                 continue;
-            };
+            }
             let known =
                 ranks.iter().eq(&last_ranks).then_some(last_group).filter(|_| !groups.is_empty());
             let known = known.or_else(|| groups.get(&ranks).copied());
@@ -163,4 +177,55 @@ fn write_part(value: Option<KeyRef<'_>>, tuple: &mut Vec<u8>) {
     tuple.push(width as u8);
     tuple.extend(&number.to_le_bytes()[..width]);
     tuple.extend(value.map(KeyRef::bytes).unwrap_or_default());
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use iceberg::spec::PrimitiveType;
+    use lakepin_blocks::{ObjectWriter, Reads};
+
+    use super::*;
+    use crate::Numbering;
+    use crate::filter::FilterBuilder;
+
+    #[test]
+    fn few_rows_and_many_get_the_groups_and_numbers_of_a_scan() {
+        const ROWS: u32 = 200_000;
+        let (mut rng, mut out) = (fastrand::Rng::with_seed(1), ObjectWriter::default());
+        let mut column = |value: fn(i64) -> i64| {
+            (0..ROWS.into()).map(|row| (rng.u8(..) > 5).then(|| value(row))).collect_vec()
+        };
+        // Times rise within an episode and tie, and one time is so common that it has a bin of its own.
+        let time = |row| if row % 100 == 7 { -1 } else { (row ^ 0x5400) / 2 };
+        let columns = [column(|row| row / 300), column(time)];
+        let parts = columns.each_ref().map(|values| {
+            let mut builder = FilterBuilder::new(&PrimitiveType::Long.into());
+            builder.push(&Int64Array::from(values.clone())).unwrap();
+            builder.finish(&Numbering::new((0..ROWS).collect()), &mut out)
+        });
+        let (object, bytes) = out.finish(&());
+        let (reads, object) = (&Reads::of_objects([(object.id, bytes)]), object.id);
+        let (part_of, mut were_few) = (&|field| parts.get(field as usize), Vec::new());
+        for stretches in [0, 1, 2, 5, 20, 100] {
+            let starts = (0..stretches).map(|_| rng.u32(..ROWS - 300));
+            let among: RowSet = starts.flat_map(|start| start..start + 300).collect();
+            let (mut groups, mut found) = (Vec::new(), Vec::new());
+            let visit = |(group, first): (usize, Option<Vec<Key>>), number, row| {
+                groups.extend(first);
+                found.push((groups[group].clone(), number, row));
+                true
+            };
+            let filters = FilterColumns { reads, object, rows: ROWS, part_of };
+            filters.for_each_in_group((&[0], Some(1)), &among, visit).unwrap();
+            let expected = among.iter().filter_map(|row| {
+                let [episode, time] = columns.each_ref().map(|it| it[row as usize].map(i128::from));
+                Some((vec![Key::Number(episode?)], time?, row))
+            });
+            assert_eq!(found, expected.collect_vec());
+            assert!(groups.iter().all_unique());
+            were_few.push(parts[1].numbers_of_few(reads, object, &among).unwrap().is_some());
+        }
+        assert!(were_few[1] && !were_few[5], "{were_few:?}");
+    }
 }

@@ -12,6 +12,9 @@ use crate::{RowBits, RowSet};
 
 /// How many bins a walk in order tries before it turns to the slices.
 const FIRST_BINS: usize = 2;
+/// Rows or keys are few if they are no more than one for so many of a segment's rows. The same for its bins.
+const FEW_FROM_ONE_IN: u32 = 16;
+const FEW_BINS_FROM_ONE_IN: usize = 4;
 
 /// The rows that have one key, or that are null.
 type KeyTie = (Option<Key>, RowSet);
@@ -58,6 +61,36 @@ impl FilterPart {
             ties.extend((!nulls.is_empty()).then_some((None, nulls)));
         }
         Ok(ties)
+    }
+
+    /// The rows of `among` whose keys are numbers, ascending and with those keys. Absent unless the column has many
+    /// keys and the rows lie in few of its bins, as one episode's times do. To have all rows' keys at hand would
+    /// then cost far more, in time or in memory.
+    pub(super) fn numbers_of_few(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+    ) -> Result<Option<Vec<(u32, i128)>>> {
+        let few = self.rows / FEW_FROM_ONE_IN;
+        if self.slices.is_empty() || self.key_count <= few || among.len() > few {
+            return Ok(None);
+        }
+        let bands = self.slices(reads, object)?.first_bands(among, false, 0, usize::MAX);
+        let bins = self.bins.iter().filter(|bin| bands.contains(&bin.band)).collect_vec();
+        if bins.len() > self.bins.len() / FEW_BINS_FROM_ONE_IN {
+            return Ok(None);
+        }
+        let walk =
+            Walk { descending: false, from: None, at_least: usize::MAX, goes_on: &|_, _| true };
+        let mut numbers = Vec::new();
+        for (key, rows) in self.walk(reads, object, among, &bins, &walk)?.0 {
+            if let Some(Key::Number(number)) = key {
+                numbers.extend(rows.iter().map(|row| (row, number)));
+            }
+        }
+        numbers.sort_unstable();
+        Ok(Some(numbers))
     }
 
     /// Like [`FilterPart::walk`]. If the first bins do not suffice, the slices rule out the bands
