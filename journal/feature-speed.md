@@ -1,6 +1,6 @@
 # The speed of each feature
 
-These figures were taken before release 0.4.0, but for [the last section](#release-050). Those of the present code are on [the performance page](../docs/performance.md).
+These figures were taken before release 0.4.0, but for the last sections, on [0.5.0](#release-050) and [0.6.0](#release-060). Those of the present code are on [the performance page](../docs/performance.md).
 
 One query at a time, on three nodes that share 8 cores of an AMD EPYC, with store reads of 30 to 120 ms. Each figure is the
 median of three queries in one run, in ms, and includes the first use of its words and columns. Another benchmark ran on other cores.
@@ -168,3 +168,67 @@ No feature failed. These gaps remain, the worst first:
 - Most queries on the reviews read the store for their hits, and take 40 to 200 CPU ms. The disk is probably too small for their texts, so that each hit decodes a page.
 - Facets by the day or the week of unique, shuffled times take 130 to 150 ms, where a rate by the same weeks takes 22. They could use the ranks that grouping keeps, but would then need its memory.
 - A count within a distance reads the vector of each row whose certain bounds hold that distance. Bounds that only nearly always hold would be narrower, and were not tried, since the count must be exact.
+
+## Release 0.6.0
+
+These are CPU times in ms of optimised builds, before and after the changes below. The four cores were shared with compilers and tests, so a figure may be off by half, and only the side-by-side runs compare two builds fairly.
+
+```sh
+PYTHONPATH=tests python tests/time_episodes.py ROWS
+PYTHONPATH=tests python tests/time_joins.py ROWS
+only='^vector$|episodes|clips'
+bench/features.py BINARY --seed 7 --queries 9 --only "$only" --rows 1000000 --cache-scale 10
+bench/features.py BINARY --seed 7 --queries 9 --only "$only" --dimensions 64 --cache-scale 4
+```
+
+The first two commands have one node with room for everything, and no vectors. Each figure is the median of one run.
+
+| Query | 1M before | After | 10M before | After | Held against, at 10M | Target met |
+|---|--:|--:|--:|--:|---|---|
+| `state[8] > x` | 6.6 | 14 | 37 | 22 | A scalar: 47 | Yes |
+| Two tests in `list_filter` | 15 | 13 | 171 | 177 | Two scalars: 55 | At 1M only |
+| `since`, by a rising key | 5.5 | 5.4 | 7.2 | 6.8 | 20 | Yes |
+| `since`, by a key of 1,000 values | 31 | 33 | 156 | 122 | 20 | No |
+| `since`, 100,000 known ids | 20 | 35 | 29 | 37 | 20 | No |
+| The same by episode and step | 82 | 44 | 85 | 427 | 20 | No |
+| A joined facet | 16 | 19 | 89 | 90 | A facet: 12 | No |
+| Ten hits of a sample | 11 | 7.0 | 78 | 59 | `order_by`: 5.0 | At 1M only |
+| Mining a sample of 50,000 | 202 | 192 | 471 | 452 | By `order_by`: 419 | Yes |
+| A slip, then a regrasp | 7.5 | 7.2 | 64 | 50 | Follows the slips | Yes |
+
+The 427 was not traced. That query once took 1.5 s [before](since.md#figures), and a merge that makes more rows new to the earlier snapshot would explain both.
+
+The others have three nodes and the sandbox's frames, of 256 dimensions at 1M and of 64 at 10M. They are medians of nine queries over HTTP, and include the first use of each column.
+
+| Query | 1M before | After | 10M before | After |
+|---|--:|--:|--:|--:|
+| A vector search | 19 | 14 | 18 | 18 |
+| Clips by an example of 8 rows | 92 | 115 | 217 | 222 |
+| Of 30 rows | 121 | 128 | 226 | 200 |
+| Of 100 rows | 275 | 182 | 294 | 233 |
+| Of 30 rows, under a filter | 87 | 107 | 199 | 268 |
+| `order_by` | 3.8 | 4.2 | 5.7 | 5.1 |
+| A sample | 6.9 | 6.7 | 122 | 87 |
+| A facet | 5.0 | 9.0 | 11 | 10 |
+| A joined facet | 9.0 | 14 | 86 | 35 |
+| Clips by two steps | 6.0 | 9.6 | 183 | 146 |
+
+**Clips by example miss their target of five searches.** Thirty rows cost 7 to 13 plain ones. Most of that is the two searches for groups: one with `distinct_by` and ten hits alone took 33 and 40. Bounding all clips took about 10.
+
+### What each change gained
+
+Both builds ran at the same time on the same cores, on 3 to 4 million rows. Each query meets mainly the one change.
+
+| Change | Query | Before | After |
+|---|---|--:|--:|
+| A sample hashes a thousand rows at a time, a column after a column | Ten hits, in three rounds | 27, 22, 29 | 21, 15, 21 |
+| A lambda that asks only for any element counts none | `list_filter`, in three rounds | 20, 20, 29 | 16, 16, 17 |
+| A join's groups are merged by the numbers of their values | A joined facet | 44 | 29 |
+| A posting is read only up to its first matching row | `since`, by a key of 1,000 values | 81 | 56 |
+| Tuples are sought from their first column's place. This query has the last change too | `since`, by episode and step | 156 | 64 |
+
+I had expected the sample to gain fourfold. It still looks up twelve bytes for every match, so no faster hash will bring a short page near `order_by`.
+[Deepening only one search](clips-by-example.md#how-many-groups) should have saved a third. It shows for examples of 100 rows, and is lost in the noise for shorter ones.
+
+A later change is in none of those figures. To list an episode's rows, a node first made the values by row of the whole column `order`, at about 36 bytes a row for unique times. Now it reads only the bins that the slices name, if those are few.
+On the development build at 10M rows, the listing of the first example fell from 562 to 112. That of the next 15 rose from a median of 5 to 15, since nothing is kept. It stays, because a large table's segments would seldom have those values in memory.
