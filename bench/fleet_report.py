@@ -120,6 +120,9 @@ def report(machines: list[Machine]) -> None:
         by_role[machine.role].append(machine)
         for step, times in machine.steps.items():
             spans[step] += [times["began"], times["ended"]]
+    for name in sorted({it.name for m in machines for it in m.folder.glob("*-commits.jsonl")}):
+        commits = Counter(it["operation"] for m in machines for it in lines(m.folder / name))
+        print(f"{name}: {', '.join(f'{count} {kind}' for kind, count in commits.items())}")
     start = min(spans["start"])
     for step, span in sorted(spans.items(), key=lambda it: min(it[1])):
         began, ended = min(span), max(span)

@@ -182,7 +182,7 @@ An entry whose code has been deleted says so under its title.
 | [spec-review-2](spec-review-2.md) | A second such reading | A record of findings |
 | [going-wide](going-wide.md) | Every feature, on a table unlike the generated one | A record of findings |
 | [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
-| [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Current figures |
+| [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Earlier figures |
 | [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |

@@ -77,3 +77,65 @@ It asks the same question of the fixes above, on the same kind of cluster, with 
 | The peak rate without ingest | 950 |
 | 800 a second with ingest | Under 1% fail, with a p99 of about a second |
 | The same without a zone | A third fail |
+
+**The answer is still no.** It took 45 minutes and 188 core-hours, and the script needed no help. Nodes and indexers ran a plain release build of 697dfd8d with 7b9c6313 and 9ff5ebe5. Every figure is one run, on other hosts than the first run's, so the fixes were not timed apart.
+Over the ten minutes the hosts took 13% of the query machines' time, and 55, 48, 47 and 30% of four.
+
+**The load was easier than planned.** The writer that relabels, compacts and expires died at its first expiry, whose commit always met a new append. So the ten minutes had six relabellings, one compaction and no expiry, and nobody saw that until the end.
+The sandbox's expiry no longer requires `main` to stand still, and the report counts the commits. Neither has run at this size.
+
+| Load | Failed | Median and p99, ms | CPU ms an answer | Predicted |
+|---|---|---|---|---|
+| 400 a second, for 15 s | None | 178 and 1,075 | 86 | |
+| 600, for 15 s | 0.1% | 187 and 838 | 71 | |
+| 600, for 4 s, a minute later | None | p99 384 | 71 | |
+| 800, for 30 s | 0.1% | 227 and 1,067 | 69 | 55 ms |
+| 800 with ingest, for ten minutes | 4.0% | 398 and none | 81 | Under 1%, and 70 ms |
+| Its best and its worst minute | 0.04% and 13% | 269 and 982, and 782 and none | | |
+| Then without a zone, for 60 s | 76% | | 203 | A third |
+| Then as it refilled, for 180 s | 38% | 1,927 and none | 121 | |
+| Later, 500 with ingest, relabelling and compaction, for 50 s | 0.06% | 275 and 1,079 | 103 | |
+| Then without the zone that had those four machines, for 50 s | 55% | | 174 | |
+
+A full scan checked 1,931 answers of the long load, at least 123 of each kind. None was wrong. The lowest recall was 0.980, for `anti-correlated`, and the mean 0.992. Commits were searchable after 10.3 s at the median and 20.4 s at the p99.
+No rate above 800 was tried. With a fifth of the cores idle there, the peak is probably under 900.
+
+## Where the time goes
+
+These are the second run's phases, from `bench/fleet_report.py`. The shares are of the 32 query machines' cores, from `/proc/stat`, until 90% had finished. *Kernel* includes sending, and the network's tunnel is among the programs.
+
+| Phase | Limit | Half, 90% and the last, s | Programs | Kernel | Disk | Host | Idle | Why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Writing 1.04 TB | 120 s | 201, 211, 217 | 41% | 14% | 0% | 5% | 40% | It had the last share |
+| The first indexing | 120 s | 222, 246, 246 | 22% | 21% | 0% | 9% | 48% | It was no slower. 247 tasks on 38 machines end unevenly |
+| The directory, while nodes copy | Not counted | 129, 161, 189 | 18% | 31% | 0% | 14% | 37% | Its host took 25% |
+| The rest of the copies, after that | 70 s for all of them | 1, 17, 31 | 7% | 11% | 0% | 9% | 73% | Its host took 51% |
+| Ten minutes of queries | See below | | 39% | 26% | 1% | 13% | 21% | |
+| An empty zone refills, under load | 85 s | 142, 177, 180 | 37% | 33% | 1% | 11% | 18% | Not found. Its host took 8% |
+| The full scan | Not counted | 350, 481, 527 | 59% | 11% | 0% | 5% | 25% | It took two shares late |
+
+The limits are bytes over the network, at [the 230 MB a second](real-machines.md#the-set-up) of one connection: 1.04 TB through 38 machines, 505 GB into 32, and 19 GB into one. Writing and indexing each also need about 100 s of all 164 cores.
+So both are at about twice their limit, and their tails are short. Their idle time is probably the wait for the stores, which were themselves half idle. That was not measured apart.
+
+A query's limits are 7.1 CPU ms, by `bench/limits.py` on the driver, and one read of the store, which takes up to 120 ms. In the ten minutes the typical query took 398 ms, and the slowest 1% failed. These are the means of 64 explained queries on the idle cluster, with the coordinator's share:
+
+| Stage | Calls | Work | Took, ms | CPU ms | Limit |
+|---|---|---|---|---|---|
+| `cells` | 4.3 | 469,000 entries | 12 | 17.2 | 1.6 |
+| `scan` | 31.5 | 3,700 cells | 28 | 19.9 | 2.8 |
+| `marks` | 5.3 | 1.4M marks | 12 | 18.3 | 2.2 |
+| `rows` | 4.4 | 3.6 reads | 79 | 3.4 | 0.5 |
+| Other stages, sockets, HTTP and the runtime | | | | 12.0 | |
+| All | 46.3 | | 133 | 70.8 | 7.1 |
+
+In a profile of one stripe's owner at 800 a second, the busy time went to lists and probes (30%), scans (22%), the disk's readers (7%) and the tunnel (over 10%). The nodes made about 8,000 reads of their disks a second each, or 330 for each query.
+
+**So the machines are busy, and each needs less to do.** Of the 4% that failed, nearly all were refused after waiting in line.
+
+| What stands in the way | The measurement | The next step |
+|---|---|---|
+| [Growth moves a tenth of the index at once](bugs/H453-growth-moves-a-tenth-of-the-index.md) | Two such moves had two thirds of the ten minutes' failures | An assignment that is stored |
+| [A lost zone collapses the service](bugs/H454-a-lost-zone-at-a-billion-rows.md) | The survivors answer 130 to 270 queries a second, and read 1 to 2.7 GB a second from the store | Trace who reads it |
+| Lists and probes | 35 CPU ms, nine times their limit | [Their entry](lists-and-probes-at-a-billion.md) says what failed |
+| A scan calls most nodes | 31.5 calls in 1.4 rounds, where a side has 16 nodes | Give each node's parts only a few second owners, so that passing it over adds few calls |
+| Hosts that withhold half of a node's time | At 800 a second, one such node's own queries had a p99 of 3.3 s, and over 1% of another's failed. Most nodes had 700 to 850 ms | Let such a node hand its queries to a peer |

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{ManifestFile, ManifestList, SnapshotRef};
+use iceberg::spec::{MAIN_BRANCH, ManifestFile, ManifestList, SnapshotRef};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::Table;
 use serde_json::json;
@@ -55,11 +55,12 @@ impl TableWriter {
             if expired.is_empty() {
                 return Ok((table, expired, failed_attempts));
             }
-            let unmoved =
-                table.refs.iter().map(|(name, named)| TableRequirement::RefSnapshotIdMatch {
-                    r#ref: name.clone(),
-                    snapshot_id: Some(named.snapshot_id),
-                });
+            // Writers only move `main` to new snapshots, and do so too often for a large table's expiry.
+            let others = table.refs.iter().filter(|(name, _)| *name != MAIN_BRANCH);
+            let unmoved = others.map(|(name, named)| TableRequirement::RefSnapshotIdMatch {
+                r#ref: name.clone(),
+                snapshot_id: Some(named.snapshot_id),
+            });
             let snapshot_ids = expired.iter().map(|snapshot| snapshot.snapshot_id()).collect();
             let updates = vec![TableUpdate::RemoveSnapshots { snapshot_ids }];
             match self.generated.catalog.commit(&table, unmoved.collect(), updates).await {
