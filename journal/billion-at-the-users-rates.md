@@ -135,7 +135,7 @@ In a profile of one stripe's owner at 800 a second, the busy time went to lists 
 | What stands in the way | The measurement | The next step |
 |---|---|---|
 | [Growth moves a tenth of the index at once](bugs/H453-growth-moves-a-tenth-of-the-index.md) | Two such moves had two thirds of the ten minutes' failures | An assignment that is stored |
-| [A lost zone collapses the service](bugs/H454-a-lost-zone-at-a-billion-rows.md) | The survivors answer 130 to 270 queries a second, and read 1 to 2.7 GB a second from the store | Trace who reads it |
+| [A lost zone collapses the service](bugs/H454-a-lost-zone-at-a-billion-rows.md) | The survivors answer 130 to 270 queries a second, and read 1 to 2.7 GB a second from the store | Pace spare copies by the waits for a core, and not by the process's own CPU time |
 | Lists and probes | 35 CPU ms, nine times their limit | [Their entry](lists-and-probes-at-a-billion.md) says what failed |
 | A scan calls most nodes | 31.5 calls in 1.4 rounds, where a side has 16 nodes | Give each node's parts only a few second owners, so that passing it over adds few calls |
 | Hosts that withhold half of a node's time | At 800 a second, one such node's own queries had a p99 of 3.3 s, and over 1% of another's failed. Most nodes had 700 to 850 ms | Let such a node hand its queries to a peer |

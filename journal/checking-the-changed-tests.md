@@ -110,7 +110,7 @@ A model that wrote none of them reviewed the fault tests that changed after this
 One assertion was replaced after that review, in `test_off_makes_one_commit_that_moves_and_frees_nothing`. It had failed once in CI, since it demanded that only the head be tagged after `commits on`, while an indexer ran.
 That indexer rightly pins the overwritten snapshot that it still holds, and a pause of 3 s before the assertion made it fail on both catalogs, with that very snapshot. The test now stops the indexer and demands the head alone, and then starts it and demands exactly those two.
 
-A model that did not write them read two later changes. A history's recall now counts a missed row once, and weighs a page by its hits ([B400](bugs/B400-one-missed-row-failed-a-history.md)). First pages of ten hits are judged as before, and short pages are also judged together. Later pages are judged less harshly, which is the point.
-The assertion after `commits on` is exact at both of its steps.
+A model that did not write it read three later changes. A history's recall now counts a missed row once, and weighs a page by its hits ([B400](bugs/B400-one-missed-row-failed-a-history.md)). First pages of ten hits are judged as before, and short pages are also judged together. Later pages are judged less harshly, which is the point.
+The assertion after `commits on` is exact at both of its steps, under a hold of an hour so that the pin cannot lapse. The test of `--follow` now waits for each round's output, and asserts what it did.
 
 The protocol's simulation failed once, when its thread had been starved for a minute. The library dates a rollback by the wall clock, and refused the simulated file as older than its own log. The simulation now dates that entry too. No seed, bound or fault changed. Nobody else has read that change, and the starvation was not reproduced.
