@@ -15,7 +15,7 @@ pub mod meter;
 pub mod overtime;
 mod peaks;
 mod slices;
-mod thread_clock;
+pub mod thread_clock;
 mod thread_shares;
 mod threads;
 mod turns;

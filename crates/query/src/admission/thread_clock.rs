@@ -1,7 +1,7 @@
-//! What the operating system says of the running thread.
+//! What the operating system says of this process's threads.
 
 use std::cell::Cell;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -31,7 +31,17 @@ pub fn queued_in(pause: Duration) -> Duration {
 fn waited_for_cores() -> Option<Duration> {
     let mut line = [0; 64];
     let len = COUNTS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
-    let counts = str::from_utf8(&line[..len]).ok()?;
+    waited_by(str::from_utf8(&line[..len]).ok()?)
+}
+
+/// How long all living threads together have waited for a core, as far as the system tells.
+pub fn all_waited_for_cores() -> Duration {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let counts = threads.flat_map(|thread| fs::read_to_string(thread.path().join("schedstat")));
+    counts.filter_map(|counts| waited_by(&counts)).sum()
+}
+
+fn waited_by(counts: &str) -> Option<Duration> {
     let [_, waited_ns, turns] = counts.split_whitespace().collect::<Vec<_>>()[..] else {
         return None;
     };

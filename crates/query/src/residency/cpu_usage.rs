@@ -1,36 +1,86 @@
 //! How busy this process is.
+//!
+//! Its waits for a core count like its work. The kernel, a proxy and the host take cores too, so a
+//! process can be starved while it uses under half of them.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::admission::thread_clock;
+
 /// A shorter time would show single queries.
 const SHORTEST_SPAN: Duration = Duration::from_millis(250);
 
-/// Holds when the present span began, the CPU time until then, and the cores that the last one used.
-pub struct CpuUsage(Mutex<(Instant, Duration, f64)>);
+/// Holds the counts at which the present span began, and the cores that the last one wanted.
+pub struct CpuUsage(Mutex<(Counts, f64)>);
+
+struct Counts {
+    at: Instant,
+    worked: Duration,
+    /// It falls when a thread ends.
+    waited: Duration,
+}
 
 impl Default for CpuUsage {
     fn default() -> Self {
-        Self(Mutex::new((Instant::now(), cpu_time(), 0.0)))
+        Self(Mutex::new((Counts::now(), 0.0)))
     }
 }
 
 impl CpuUsage {
-    /// The cores that it has used on average since an earlier call.
+    /// The cores that it has used or waited for, on average since an earlier call.
     pub fn busy_cores(&self) -> f64 {
-        let (since, used_before, cores) = &mut *self.0.lock();
-        let span = since.elapsed();
-        if span >= SHORTEST_SPAN {
-            let used = cpu_time();
-            *cores = (used - *used_before).div_duration_f64(span);
-            (*since, *used_before) = (*since + span, used);
+        let (before, cores) = &mut *self.0.lock();
+        if before.at.elapsed() >= SHORTEST_SPAN {
+            let now = Counts::now();
+            let wanted = now.worked - before.worked + now.waited.saturating_sub(before.waited);
+            *cores = wanted.div_duration_f64(now.at - before.at);
+            *before = now;
         }
         *cores
     }
 }
 
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+impl Counts {
+    fn now() -> Self {
+        Self {
+            at: Instant::now(),
+            worked: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+            waited: thread_clock::all_waited_for_cores(),
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::Relaxed;
+    use std::thread;
+
+    use super::*;
+
+    /// H454.
+    #[test]
+    fn threads_that_wait_for_cores_count_for_more_cores_than_there_are() {
+        let (usage, has_ended) = (CpuUsage::default(), AtomicBool::new(false));
+        let cores = thread::available_parallelism().unwrap().get();
+        let spin = || {
+            rustix::process::setpriority_process(None, 19).unwrap();
+            while !has_ended.load(Relaxed) {
+                thread::yield_now();
+            }
+        };
+        let is_counted = thread::scope(|scope| {
+            (0..3 * cores).for_each(|_| _ = scope.spawn(spin));
+            let is_counted = (0..400).any(|_| {
+                thread::sleep(SHORTEST_SPAN);
+                usage.busy_cores() > 1.5 * cores as f64
+            });
+            has_ended.store(true, Relaxed);
+            is_counted
+        });
+        assert!(is_counted || thread_clock::all_waited_for_cores().is_zero());
+    }
 }

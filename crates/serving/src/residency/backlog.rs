@@ -107,7 +107,7 @@ impl Urgency {
     }
 
     /// The least time that a node with so many `cores` takes for so many `bytes` of such copies. They
-    /// take CPU time, so they slow down as its process comes to use more `busy_cores`.
+    /// take CPU time, so they slow down as its process comes to use or wait for more `busy_cores`.
     ///
     /// A spare copy all but stops on a node that is as busy as each is after a zone's loss. It still
     /// restores what a lost node had within hours.
