@@ -144,7 +144,7 @@ class Run:
     def change(self, seconds: int) -> None:
         """The writers append in turn, and the last also relabels, compacts and expires."""
         both = {"file_rows": self.args.file_rows, "layout": self.args.layout}
-        both["duration"] = f"{seconds}s"
+        both |= {"duration": f"{seconds}s", "parallel_files": max(8, self.args.parallel_files)}
         commands = [self.command("ingest", rate=self.args.ingest, **both)]
         if self.fleet.me == self.fleet.writers[-1]:
             upkeep = {"relabel_every": "5s", "compact_every": "30s", "expire_every": "30s"}
@@ -239,7 +239,7 @@ if __name__ == "__main__":
         ("dimensions", 256, "of a vector"),
         ("file-rows", FILE_ROWS, "in a data file"),
         ("layout", "pyiceberg", "whose Parquet defaults to follow"),
-        ("parallel-files", 3, "that a share writes at once"),
+        ("parallel-files", 3, "that a share writes at once. The ingest writes at least 8"),
         ("indexer-memory", "8GiB", "of each indexer"),
         ("planner-lead", 5, "seconds by which the lasting indexers start earlier"),
         ("cache-memory", "5GB", "of each node"),

@@ -11,6 +11,7 @@ mod rewrite;
 mod tests;
 mod together;
 
+use std::collections::HashSet;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -136,7 +137,8 @@ pub async fn run(args: WriteArgs, catalog: &CatalogConfig) -> Result<()> {
     .await?;
     let full_file_rows = FILE_BYTES.div_ceil(4 * generated.world.dimensions() as u64 + ROW_BYTES);
     let file_rows = args.file_rows.map_or(full_file_rows, NonZeroU64::get);
-    let writer = Arc::new(TableWriter { generated, args, file_rows, turn: Default::default() });
+    let (turn, relabelled) = Default::default();
+    let writer = Arc::new(TableWriter { generated, args, file_rows, turn, relabelled });
     writer.change_once().await?;
     futures::try_join!(writer.keep_appending(), writer.keep_up())?;
     Ok(())
@@ -148,6 +150,8 @@ struct TableWriter {
     file_rows: u64,
     /// Held for a commit, so that any failed attempt is due to another process.
     turn: tokio::sync::Mutex<()>,
+    /// The manifests of the files that it has relabelled since its last compaction.
+    relabelled: parking_lot::Mutex<HashSet<Arc<str>>>,
 }
 
 #[derive(Clone, Copy)]

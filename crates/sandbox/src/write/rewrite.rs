@@ -1,11 +1,16 @@
 //! Changes to rows that are already in the table: relabelling, deletion and compaction.
 
+use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::interleave_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{DataFile, ManifestFile};
+use itertools::Itertools;
 use lakepin_lake::Table;
 
 use super::commit::{CommitKind, SnapshotChange};
@@ -13,6 +18,9 @@ use super::files::{write_data, write_deletes};
 use super::{BATCH_ROWS, TableWriter};
 use crate::table::{LiveFile, files_in, holds_data, read_columns};
 use crate::world::{FRAME_ID, RandomStream};
+
+/// A routine compaction looks through about so many files. Tens of millions would take it many minutes.
+const MOST_REVIEWED_FILES: u64 = 200_000;
 
 impl TableWriter {
     /// Gives a run of live rows in one file new labels and notes, by position deletes and new rows.
@@ -36,6 +44,7 @@ impl TableWriter {
         if positions.is_empty() {
             return Ok(());
         }
+        self.relabelled.lock().insert(file.manifest.clone());
         let ids = positions.iter().map(|position| ids[*position as usize] as u64).collect();
         let (data, deletes) = futures::try_join!(
             self.write_frames(&table, ids, revision),
@@ -73,7 +82,10 @@ impl TableWriter {
             all || data.record_count() < self.file_rows / 2 || !deletes.is_empty()
         };
         let manifests = self.generated.current_manifests(&table).await?;
-        let files = self.generated.files_where(&table, &manifests, |_| true, is_due).await?;
+        let relabelled = std::mem::take(&mut *self.relabelled.lock());
+        let reviewed = likeliest_due(&manifests, &relabelled);
+        let reads = |it: &ManifestFile| all || reviewed.contains(it.manifest_path.as_str());
+        let files = self.generated.files_where(&table, &manifests, reads, is_due).await?;
         let mut groups = pack(files.into_values().collect(), self.file_rows);
         groups.retain(|group| all || group.len() > 1 || !group[0].deletes.is_empty());
         if groups.is_empty() {
@@ -118,6 +130,23 @@ impl TableWriter {
     }
 }
 
+/// The manifests that a routine compaction looks through: those with `relabelled` files, and then the newest.
+fn likeliest_due<'a>(
+    manifests: &'a [ManifestFile],
+    relabelled: &HashSet<Arc<str>>,
+) -> HashSet<&'a str> {
+    let ranked = manifests.iter().filter(|it| holds_data(it)).sorted_by_key(|it| {
+        Reverse((relabelled.contains(it.manifest_path.as_str()), it.sequence_number))
+    });
+    let mut files = 0;
+    let has_room = |it: &&ManifestFile| {
+        let has_room = files < MOST_REVIEWED_FILES;
+        files += files_in(it);
+        has_room
+    };
+    ranked.take_while(has_room).map(|it| it.manifest_path.as_str()).collect()
+}
+
 /// The manifest of a data file that is drawn at random.
 fn draw_by_files<'a>(
     manifests: &'a [ManifestFile],
@@ -144,7 +173,7 @@ fn reorder(batches: &[RecordBatch], rows: &mut [(usize, usize)], seed: u64) {
 
 /// Groups files, largest first, so that no group of several has more than `max_rows`.
 fn pack(mut files: Vec<LiveFile>, max_rows: u64) -> Vec<Vec<LiveFile>> {
-    files.sort_by_key(|file| std::cmp::Reverse(file.data.record_count()));
+    files.sort_by_key(|file| Reverse(file.data.record_count()));
     let mut groups: Vec<(u64, Vec<LiveFile>)> = Vec::new();
     for file in files {
         let deleted: u64 = file.deletes.iter().map(DataFile::record_count).sum();
