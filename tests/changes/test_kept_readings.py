@@ -133,8 +133,8 @@ def stopped(service):
         "an older state",
         "no folder",
         "an older folder",
-        "no folder or mark",
-        "an older folder and no mark",
+        "no folder or seal",
+        "an older folder and no seal",
         "no registry",
     ],
 )
@@ -167,9 +167,9 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     "loss",
     [
         "no state",
-        "no state or mark",
+        "no state or seal",
         "no folder",
-        "no folder or mark",
+        "no folder or seal",
     ],
 )
 def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_service, loss):
@@ -177,7 +177,7 @@ def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_servic
     table.refresh().update_schema().add_column("label", StringType()).commit()
     service.catch_up(table)
     reading, head = service.search(table)["reading"], table.metadata.current_snapshot_id
-    if loss.endswith("or mark"):
+    if loss.endswith("or seal"):
         kept_tag(lake, table, "paper", head)
     else:
         lake.lakepin("keep", NAME, "paper")

@@ -52,7 +52,7 @@ def test_another_database_keeps_no_name_while_no_indexer_runs(own_service, commi
     assert done.returncode == 2 and "another database" in done.stderr
 
 
-def test_nor_does_it_release_a_name_whose_tag_it_has_marked(own_service):
+def test_nor_does_it_release_a_name_whose_tag_it_has_sealed(own_service):
     service, lake, table = begin(own_service, commits=True)
     kept_tag(lake, table, "paper")
     service.close()

@@ -94,7 +94,7 @@ class Cluster:
             self.move()
         view = self.random.choice(self.nodes)
         self._await_freshness(view, request)
-        snapshot, age_ms = self._pin(view, path.split("/")[3], request.get("snapshot"), request)
+        snapshot, age_ms = self._take(view, path.split("/")[3], request.get("snapshot"), request)
         about = {"snapshot": snapshot, "skipped": [], "index_id": "one"}
         if "max_staleness_ms" in request and view.tells_ages:
             about["head_age_ms"] = age_ms
@@ -103,7 +103,7 @@ class Cluster:
         if "filter" in request:
             choice = request.get("side_snapshots", {}).get(SIDE)
             try:
-                about["side_snapshots"] = {SIDE: self._pin(view, SIDE, choice, request)[0]}
+                about["side_snapshots"] = {SIDE: self._take(view, SIDE, choice, request)[0]}
             except lakepin.SnapshotAbandoned as error:
                 if not lists_errors:
                     raise
@@ -125,7 +125,7 @@ class Cluster:
         if self.waits and wait_s > 0 and not view.stuck_at:
             self._wait(wait_s + 0.001, request)
 
-    def _pin(self, view, table, choice, request):
+    def _take(self, view, table, choice, request):
         """A node that is not stuck knows of a rollback before it serves the result."""
         history = self.tables[table]
         proved_at = min(view.stuck_at or self.now - view.lag_s, history.indexed_until)

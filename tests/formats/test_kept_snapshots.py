@@ -22,7 +22,7 @@ KEPT = sorted(Path(__file__).parent.glob("kept/*.tar.gz"))
 # The first of those, after release 0.4.0 has built it again.
 REBUILT = ARCHIVES / "rebuilt.tar.gz"
 # From format 5 on, `keep` gives each tag an endless age of its own.
-UNMARKED = [archive for archive in KEPT if archive.name < "format-5"]
+UNSEALED = [archive for archive in KEPT if archive.name < "format-5"]
 
 
 @pytest.mark.parametrize("archive", [*KEPT, REBUILT], ids=lambda p: p.name)
@@ -58,7 +58,7 @@ def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
         eventually(lambda: sum(name.startswith("lakepin-") for name in table.refresh().refs()) == 1)
 
 
-@pytest.mark.parametrize("archive", UNMARKED, ids=lambda p: p.name)
+@pytest.mark.parametrize("archive", UNSEALED, ids=lambda p: p.name)
 def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore_at_own_address(lake, archive)

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 pub use cache::{CacheStats, NodeCache};
 pub use calls::{
-    Arrival, CallBatch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_MARK, crypto_provider,
+    Arrival, CallBatch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_BYTE, crypto_provider,
 };
 pub use huge_pages::allow_huge_pages;
 pub use lakepin_blocks::Patience;
@@ -88,7 +88,7 @@ impl Cluster {
         self.key
     }
 
-    /// Takes over a connection to `listen` whose first byte, still unread, is [`PEER_MARK`].
+    /// Takes over a connection to `listen` whose first byte, still unread, is [`PEER_BYTE`].
     pub fn accept(&self, connection: TcpStream) {
         let callee = self.callee.clone();
         tokio::spawn(async {

@@ -56,13 +56,13 @@ export function asCurl(result) {
     if (body.length < LONGEST_ARGUMENT) return `${curl} -d ${shellWord(body)}`;
     return `printf %s ${shellWord(body)} | ${curl} -d @-`;
   };
-  const first = pinned(result);
+  const first = onItsSnapshot(result);
   const later = cursorsOf(result).map((cursor) => ({ ...first, snapshot: undefined, cursor }));
   return [first, ...later].map(command).join("\n");
 }
 
 export function asPython(result) {
-  const { limit, ...request } = pinned(result);
+  const { limit, ...request } = onItsSnapshot(result);
   const named = Object.entries(request).flatMap(([name, value]) => {
     const names = PYTHON_NAMES[name];
     if (!names) return [[name, value]];
@@ -137,7 +137,7 @@ function cursorsOf({ request, cursors }) {
 }
 
 /** The request for the hits on show, or for their first page, from the snapshot that they came from. */
-function pinned(result) {
+function onItsSnapshot(result) {
   const { request, snapshot, reading, hits } = result;
   const tag = tagOf(result);
   const limit = Math.max(request.limit, cursorsOf(result).length > 0 ? 0 : hits.length);

@@ -2,7 +2,7 @@
 //!
 //! A query goes one way through the modules, and each of these uses only those after it:
 //!
-//! - `coordinator` takes a client's query, pins a version and asks the owners.
+//! - `coordinator` takes a client's query, takes a version and asks the owners.
 //! - `node` holds the other parts together, and hands them the calls of other nodes.
 //! - `leaf` searches the segments and fetches the rows that a call names.
 //! - `follow` learns of each table's new versions, and proves them fresh.

@@ -35,7 +35,7 @@ impl DaysAndTime {
 /// Reads amounts and their units, as in `1 day 2.5 hours`. Arrow would round the fractions otherwise
 /// than DuckDB, so it gets only the whole parts.
 pub(crate) fn parse(text: &str) -> Option<DaysAndTime> {
-    let is_digit = |mark: char| mark.is_ascii_digit();
+    let is_digit = |symbol: char| symbol.is_ascii_digit();
     // Only Arrow knows whether the whole text is well formed.
     by_arrow(text)?;
     let mut pieces = text.split('.');
@@ -45,7 +45,7 @@ pub(crate) fn parse(text: &str) -> Option<DaysAndTime> {
         let rest = piece.trim_start_matches(is_digit);
         let digits = piece.strip_suffix(rest)?;
         let sign = if wholes.trim_end_matches(is_digit).ends_with('-') { "-" } else { "" };
-        let unit = rest.trim_start().split(|mark: char| !mark.is_alphabetic()).next()?;
+        let unit = rest.trim_start().split(|symbol: char| !symbol.is_alphabetic()).next()?;
         let one = by_arrow(&format!("1{unit}"))?;
         fractions.push(part_of(one, format!("{sign}0.{digits}").parse().ok()?));
         if !wholes.ends_with(is_digit) {

@@ -165,7 +165,7 @@ fn parsed<T>(
 
 /// The tokens of `sql`, without spaces, comments, long lists and subqueries.
 fn tokenize(sql: &str) -> Result<(Vec<TokenWithSpan>, LongLists), FilterError> {
-    size::checked_marks(sql)?;
+    size::checked_separators(sql)?;
     let (mut tokens, lists) =
         LongLists::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
     select::fold(&mut tokens, sql)?;
@@ -185,7 +185,7 @@ fn common_mistake(token: &Token, rest: &[TokenWithSpan], first: bool) -> Option<
     let no_values =
         matches!(rest, [open, close, ..] if *open == Token::LParen && *close == Token::RParen);
     Some(match token {
-        Token::Char(mark) if CURLY_QUOTES.contains(mark) => {
+        Token::Char(symbol) if CURLY_QUOTES.contains(symbol) => {
             "that is a curly quote: write strings as 'v7' and names as \"a.b\""
         }
         Token::Overlap | Token::ExclamationMark => "write AND, OR and NOT as words",
@@ -209,7 +209,7 @@ fn free_column_names(tokens: &mut [TokenWithSpan]) {
         });
         let is_type = tokens[..index].last().is_some_and(|before| match &before.token {
             Token::Word(word) => word.keyword == Keyword::AS,
-            mark => *mark == Token::DoubleColon,
+            symbol => *symbol == Token::DoubleColon,
         });
         let is_first = tokens[..index].last().is_some_and(|before| before.token == Token::LParen);
         let is_name = is_keyword(&tokens[index], &LIKELY_NAMES) && !(has_argument || is_type)

@@ -10,7 +10,7 @@ const PIECE_BYTES: usize = 16 << 10;
 /// Shorter runs stay in the tree, so that an error can quote them.
 const SHORTEST_RUN: usize = 100;
 /// Starts the name of a placeholder. No filter can spell it.
-const MARK: &str = "…";
+const PLACEHOLDER: &str = "…";
 
 /// Runs of plain numbers and strings, each of which a placeholder stands for.
 #[derive(Default)]
@@ -58,7 +58,8 @@ impl LongLists {
             let keep = if values < SHORTEST_RUN { end - next } else { 2 };
             if values >= SHORTEST_RUN {
                 self.0.push(tokens[next..end].iter_mut().filter_map(take_value).collect());
-                tokens[next + 1].token = Token::Placeholder(format!("{MARK}{}", self.0.len() - 1));
+                tokens[next + 1].token =
+                    Token::Placeholder(format!("{PLACEHOLDER}{}", self.0.len() - 1));
             }
             (0..keep).for_each(|offset| tokens.swap(kept + offset, next + offset));
             (kept, next) = (kept + keep, end);
@@ -70,7 +71,7 @@ impl LongLists {
     pub fn behind(&self, item: &Expr) -> Option<impl Iterator<Item = Expr>> {
         let Expr::Value(value) = item else { return None };
         let Value::Placeholder(name) = &value.value else { return None };
-        let values = self.0.get(name.strip_prefix(MARK)?.parse::<usize>().ok()?)?;
+        let values = self.0.get(name.strip_prefix(PLACEHOLDER)?.parse::<usize>().ok()?)?;
         Some(values.iter().cloned().map(Expr::value))
     }
 }

@@ -71,16 +71,16 @@ struct Written<'a> {
 
 impl<'a> Written<'a> {
     fn parse(mut text: &'a str) -> Option<Self> {
-        let sign = if take_mark(&mut text, &['-', '+']) == Some('-') { -1 } else { 1 };
+        let sign = if take_symbol(&mut text, &['-', '+']) == Some('-') { -1 } else { 1 };
         let year = sign * i128::from(take_number(&mut text, 2..=7)?);
-        let separator = take_mark(&mut text, &['-', '/'])?;
+        let separator = take_symbol(&mut text, &['-', '/'])?;
         let month = take_number(&mut text, 1..=2)?;
-        take_mark(&mut text, &[separator])?;
+        take_symbol(&mut text, &[separator])?;
         let day = Day { year, month, day: take_number(&mut text, 1..=2)? }.midnight()?;
         if text.is_empty() {
             return Some(Self { day, time: 0, zone: text });
         }
-        take_mark(&mut text, &[' ', 'T'])?;
+        take_symbol(&mut text, &[' ', 'T'])?;
         text = text.trim_ascii_start();
         let time = take_time(&mut text)?;
         offset_seconds(text, 0).map(|_| Self { day, time, zone: text })
@@ -90,12 +90,12 @@ impl<'a> Written<'a> {
 /// Takes `12:30`, `12:30:00` or `12:30:00.5`.
 fn take_time(text: &mut &str) -> Option<i128> {
     let hour = take_number(text, 1..=2)?;
-    take_mark(text, &[':'])?;
+    take_symbol(text, &[':'])?;
     let minute = take_number(text, 1..=2)?;
     let (mut second, mut nanos) = (0, 0);
-    if take_mark(text, &[':']).is_some() {
+    if take_symbol(text, &[':']).is_some() {
         second = take_number(text, 1..=2)?;
-        if take_mark(text, &['.']).is_some() {
+        if take_symbol(text, &['.']).is_some() {
             nanos = format!("{:0<9.9}", take_digits(text)).parse().ok()?;
         }
     }
@@ -109,13 +109,13 @@ fn offset_seconds(zone: &str, local: i128) -> Option<i128> {
     if matches!(zone, "" | "Z") {
         return Some(0);
     }
-    let Some(sign) = take_mark(&mut zone, &['+', '-']) else {
+    let Some(sign) = take_symbol(&mut zone, &['+', '-']) else {
         return named_offset_seconds(zone, local);
     };
     let mut seconds = i128::from(take_number(&mut zone, 2..=2)?) * 3_600;
     for unit in [60, 1] {
         if !zone.is_empty() {
-            take_mark(&mut zone, &[':']);
+            take_symbol(&mut zone, &[':']);
             seconds += i128::from(take_number(&mut zone, 2..=2)?) * unit;
         }
     }
@@ -146,10 +146,10 @@ fn in_a_near_year(local: i128) -> Option<i128> {
     Some(Day { year, month, day }.midnight()? + local.rem_euclid(NANOS_PER_DAY))
 }
 
-fn take_mark(text: &mut &str, marks: &[char]) -> Option<char> {
-    let mark = text.chars().next()?;
-    *text = text.strip_prefix(marks)?;
-    Some(mark)
+fn take_symbol(text: &mut &str, symbols: &[char]) -> Option<char> {
+    let symbol = text.chars().next()?;
+    *text = text.strip_prefix(symbols)?;
+    Some(symbol)
 }
 
 fn take_digits<'a>(text: &mut &'a str) -> &'a str {

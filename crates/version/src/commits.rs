@@ -5,7 +5,7 @@ use iceberg::{TableRequirement, TableUpdate};
 use itertools::Itertools;
 use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
 
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::snapshots::order_of;
 use crate::metadata::tags::{
     KeptTag, OwnTag, guarded_by, is_our_name, kept, last_guard, last_post, new_anchor,
@@ -95,7 +95,7 @@ pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
         table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
     };
     let upgrade = |tag: KeptTag| {
-        (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id, TagMark::PLAIN))
+        (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id, TagSeal::PLAIN))
     };
     if !properties::are_before_format_4(table) {
         return Vec::new();
@@ -103,8 +103,8 @@ pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
     kept(table).into_iter().filter(is_ageless).map(upgrade).collect()
 }
 
-pub(crate) fn endless_tag(name: &str, snapshot_id: i64, mark: TagMark) -> TableUpdate {
-    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference: mark.on(snapshot_id) }
+pub(crate) fn endless_tag(name: &str, snapshot_id: i64, seal: TagSeal) -> TableUpdate {
+    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference: seal.on(snapshot_id) }
 }
 
 pub(crate) fn unmoved(table: &Table, name: &str) -> TableRequirement {

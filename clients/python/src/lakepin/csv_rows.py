@@ -48,7 +48,7 @@ def _rows_in(content: bytes, delimiter: str) -> Iterator[list[Cell]]:
         content.decode("utf-16" if is_wide else "utf-8-sig"), newline=""
     ).readlines()
     first = next((line for line in lines if line.strip()), "")
-    delimiter = next((mark for mark in first if mark in DELIMITERS), delimiter)
+    delimiter = next((it for it in first if it in DELIMITERS), delimiter)
     if declared := DECLARATION.fullmatch(first):
         delimiter = declared[1]
         lines.remove(first)

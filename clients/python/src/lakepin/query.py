@@ -234,18 +234,18 @@ def within(shared: Query, own: Query) -> Query:
     return cast(Query, query)
 
 
-_MARK = re.compile(r"""'[^']*'|"[^"]*"|--[^\n]*|/\*|[()]""")
-_COMMENT_MARK = re.compile(r"/\*|\*/")
+_TOKEN = re.compile(r"""'[^']*'|"[^"]*"|--[^\n]*|/\*|[()]""")
+_COMMENT_TOKEN = re.compile(r"/\*|\*/")
 
 
 def _enclosed(condition: Any) -> str:
     """`condition` in parentheses. One such as `a) OR (b` would undo what it is joined with."""
     text, at, depth, comments = str(condition), 0, 0, 0
     # Comments nest, and quotes mean nothing within them.
-    while mark := (_COMMENT_MARK if comments else _MARK).search(text, at):
-        at = mark.end()
-        comments += {"/*": 1, "*/": -1}.get(mark[0], 0)
-        depth += {"(": 1, ")": -1}.get(mark[0], 0)
+    while token := (_COMMENT_TOKEN if comments else _TOKEN).search(text, at):
+        at = token.end()
+        comments += {"/*": 1, "*/": -1}.get(token[0], 0)
+        depth += {"(": 1, ")": -1}.get(token[0], 0)
         if depth < 0:
             raise BadRequest(
                 f"filter: it closes a parenthesis that is not open: {condition!s:.200}"

@@ -23,7 +23,7 @@ use crate::NodeId;
 use crate::key::{ClusterKey, TAG_BYTES};
 
 /// The first byte that a peer sends. Neither HTTP nor TLS can start with it.
-pub const PEER_MARK: u8 = 0xFF;
+pub const PEER_BYTE: u8 = 0xFF;
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const READ_BYTES: usize = 16 << 10;
 const NAME: &str = "lakepin-peer";
@@ -66,7 +66,7 @@ impl Credentials {
             }
         };
         tcp.set_nodelay(true)?;
-        tcp.write_all(&[&[PEER_MARK], self.preface.as_slice()].concat()).await?;
+        tcp.write_all(&[&[PEER_BYTE], self.preface.as_slice()].concat()).await?;
         let name = ServerName::try_from(NAME).map_err(io::Error::other)?;
         self.connector.connect(name, buffered(tcp)).await.map(PeerStream::from).map_err(|cause| {
             io::Error::other(format!(

@@ -16,7 +16,7 @@ pub use batch::{Arrival, CallBatch};
 pub(crate) use callee::Callee;
 pub(crate) use caller::Caller;
 pub(crate) use handshake::Credentials;
-pub use handshake::{PEER_MARK, crypto_provider};
+pub use handshake::{PEER_BYTE, crypto_provider};
 pub use wire::MAX_MESSAGE_BYTES;
 
 use crate::NodeId;

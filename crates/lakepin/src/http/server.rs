@@ -17,7 +17,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use lakepin_cluster::{Cluster, PEER_MARK};
+use lakepin_cluster::{Cluster, PEER_BYTE};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -144,7 +144,7 @@ async fn serve_connection(
         Some(peeked) => _ = peeked??,
         None => return Ok(()),
     }
-    if let Some(cluster) = cluster.filter(|_| first_byte == [PEER_MARK]) {
+    if let Some(cluster) = cluster.filter(|_| first_byte == [PEER_BYTE]) {
         cluster.accept(stream);
         return Ok(());
     }

@@ -112,7 +112,7 @@ struct QueryBatch {
 }
 
 impl Node {
-    /// Pins a snapshot of the table named `namespace.table`, and gives each [`BatchLine`] as it comes.
+    /// Takes a version of the table named `namespace.table`, and gives each [`BatchLine`] as it comes.
     /// The text beside them is the `resume` of a request that goes on with this batch.
     pub async fn batch(
         self: &Arc<Self>,
@@ -136,7 +136,7 @@ impl Node {
         let choice = resume.as_ref().map_or(snapshot, |it| it.as_of.map(SnapshotChoice::AsOf));
         let wanted = Wanted { choice, freshness, kept: Vec::new() };
         let mut first = match &resume {
-            Some(resume) => resume.pin(self, &table, &rights, deadline).await?,
+            Some(resume) => resume.take_source(self, &table, &rights, deadline).await?,
             None => wanted.open(self, &table, deadline).await?,
         };
         first.view.check_confines(deadline).await.map_err(|failure| first.refusal(failure))?;
@@ -147,7 +147,7 @@ impl Node {
         let begun = sides.begin(self, earlier, &side_snapshots, deadline).await;
         begun.map_err(|error| doubt.cast_on(error))?;
         sides.resume_own(self, own, deadline).await;
-        named_sides::pin_for_batch(self, &queries, &first, &mut sides, deadline).await?;
+        named_sides::take_for_batch(self, &queries, &first, &mut sides, deadline).await?;
         let mut resume = resume.unwrap_or_else(|| {
             let now = now.unwrap_or_else(Utc::now);
             Resume::new(self, &first, (wanted.choice, max_staleness_ms), now)

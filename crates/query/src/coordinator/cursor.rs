@@ -15,9 +15,9 @@ use crate::limits;
 use crate::protocol::{Place, RankedRow};
 
 const PURPOSE: &[u8] = b"cursor 4";
-/// Starts each cursor. Those of earlier releases have an earlier mark, or are signed bytes in bare Base64.
-const MARK: &str = "4.";
-const EARLIER_MARKS: [&str; 2] = ["2.", "3."];
+/// Starts each cursor. Those of earlier releases have an earlier prefix, or are signed bytes in bare Base64.
+const PREFIX: &str = "4.";
+const EARLIER_PREFIXES: [&str; 2] = ["2.", "3."];
 const FOREIGN: &str =
     "`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request";
 
@@ -44,7 +44,7 @@ pub struct PagingProgress {
     /// The last hit of an exact ranking.
     pub last: Option<Place>,
     /// The [`hit_id`] of each hit of an approximate ranking, ascending. A deeper search may find a row that an
-    /// earlier page missed, so no score can mark the place. An exact ranking lists its first
+    /// earlier page missed, so no score can tell the place. An exact ranking lists its first
     /// groups here.
     #[serde(with = "gaps")]
     pub seen: Vec<u64>,
@@ -114,7 +114,7 @@ impl Cursor {
     pub fn encode(&self, key: ClusterKey, table: &str, request: &SearchRequest) -> String {
         let mut bytes = to_bytes(self);
         bytes.extend(key.tag(&[PURPOSE, &ranking(table, request), &bytes]).as_bytes());
-        format!("{MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+        format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
     pub fn decode(
@@ -124,12 +124,12 @@ impl Cursor {
         request: &SearchRequest,
     ) -> Result<Self, QueryError> {
         let bytes_of = |text| BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-        let earlier = EARLIER_MARKS.iter().find_map(|mark| text.trim().strip_prefix(mark));
+        let earlier = EARLIER_PREFIXES.iter().find_map(|prefix| text.trim().strip_prefix(prefix));
         if bytes_of(earlier.unwrap_or(text.trim())).len() > TAG_BYTES {
             let cause = "the cursor is of an earlier release: start again at the first page";
             return Err(ErrorCode::SnapshotExpired.because(cause));
         }
-        let bytes = text.trim().strip_prefix(MARK).map(bytes_of).unwrap_or_default();
+        let bytes = text.trim().strip_prefix(PREFIX).map(bytes_of).unwrap_or_default();
         (bytes.split_last_chunk::<TAG_BYTES>())
             .filter(|(body, tag)| key.has_tagged(&[PURPOSE, &ranking(table, request), body], tag))
             .and_then(|(body, _)| from_bytes::<Self>(body).ok())

@@ -33,13 +33,13 @@ impl Node {
         let deadline = Instant::now() + Duration::from_millis(DEFAULT_DEADLINE_MS);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(name)).await.map_err(late)??;
-        let pinned = self.pin(&table, Some(&SnapshotChoice::Ref(tag)), deadline).await;
-        let version = pinned.map_err(|failure| failure.for_client(true))?;
+        let taken = self.take_version(&table, Some(&SnapshotChoice::Ref(tag)), deadline).await;
+        let version = taken.map_err(|failure| failure.for_client(true))?;
         version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
         let mut status = table.status_at(&View::written(&version));
         if let Ok(current) = table.served_version() {
             let schemas = [&*current.root.schema, &version.root.snapshot_schema];
-            self.encoders.mark(&table.name, schemas, &mut status.index);
+            self.encoders.note_columns(&table.name, schemas, &mut status.index);
         }
         Ok(status)
     }
@@ -47,7 +47,7 @@ impl Node {
     fn status_of(&self, table: &FollowedTable) -> TableStatus {
         let mut status = table.status();
         if let Ok(current) = table.served_version() {
-            self.encoders.mark(&table.name, [&*current.root.schema; 2], &mut status.index);
+            self.encoders.note_columns(&table.name, [&*current.root.schema; 2], &mut status.index);
         }
         status
     }

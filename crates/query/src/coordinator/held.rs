@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
-use super::pin::late;
 use super::sides::Sides;
 use super::source::{Source, Wanted};
+use super::version_choice::late;
 use super::{Arrival, Attempt, deadline_of};
 use crate::answer::Answer;
 use crate::api::{QueryError, SearchRequest, SnapshotChoice, SnapshotId};

@@ -1,6 +1,6 @@
 //! The life of a query on the node that received it.
 //!
-//! It pins one index version, plans against it, ranks on the segments' owners and fetches the hits
+//! It takes one index version, plans against it, ranks on the segments' owners and fetches the hits
 //! from the data files' owners. Every call names that version, so no other can enter the answer.
 
 mod aggregates;
@@ -31,7 +31,6 @@ mod nearest;
 mod operating;
 mod ordered;
 mod page;
-mod pin;
 mod plan;
 mod prompt;
 mod query;
@@ -53,6 +52,7 @@ mod subqueries;
 mod tallies;
 mod together;
 mod trace;
+mod version_choice;
 mod wide_schema;
 mod within;
 mod words;

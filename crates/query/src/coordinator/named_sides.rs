@@ -1,4 +1,4 @@
-//! Pins the tables of all subqueries before a stream begins. So the access policy has judged them by
+//! Takes versions of the tables of all subqueries before a stream begins. So the access policy has judged them by
 //! then, and a batch's `resume` names them.
 
 use std::time::Duration;
@@ -18,9 +18,9 @@ use crate::api::{QueryError, SearchRequest, may_read_a_table, parse_body};
 use crate::limits::SIDE_TABLES;
 use crate::node::Node;
 
-/// Pins what the queries of a batch choose for themselves, and the batch's version of each other
-/// table that they name. A table that cannot be pinned fails only the queries that read it.
-pub async fn pin_for_batch(
+/// Takes what the queries of a batch choose for themselves, and the batch's version of each other
+/// table that they name. A table that cannot be opened fails only the queries that read it.
+pub async fn take_for_batch(
     node: &Node,
     queries: &[Box<RawValue>],
     searched: &Source,
@@ -32,11 +32,11 @@ pub async fn pin_for_batch(
         _ = sides.of_query(node, &query, prolonged(deadline)).await;
         named.add(node, &query, deadline).await?;
     }
-    named.pin(node, searched, sides, deadline).await
+    named.take(node, searched, sides, deadline).await
 }
 
 /// The same for one `request`, whose choices `sides` has begun with.
-pub async fn pin_for_one(
+pub async fn take_for_one(
     node: &Node,
     request: &SearchRequest,
     searched: &Source,
@@ -45,7 +45,7 @@ pub async fn pin_for_one(
 ) -> Result<(), QueryError> {
     let mut named = Named::default();
     named.add(node, request, deadline).await?;
-    named.pin(node, searched, sides, deadline).await?;
+    named.take(node, searched, sides, deadline).await?;
     match &request.since {
         Some(since) => Box::pin(sides.since(node, since, deadline)).await.map(drop),
         None => Ok(()),
@@ -84,7 +84,7 @@ impl Named {
         Ok(())
     }
 
-    async fn pin(
+    async fn take(
         self,
         node: &Node,
         searched: &Source,

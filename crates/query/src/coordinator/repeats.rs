@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use tokio::time::{Instant, timeout_at};
 
-use super::pin::unless_outage;
 use super::sides::Rights;
+use super::version_choice::unless_outage;
 use crate::api::{ErrorCode, Note, QueryError, Reading, SearchRequest, SideSnapshots};
 use crate::node::Node;
 

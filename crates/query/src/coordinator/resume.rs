@@ -38,7 +38,7 @@ pub struct Resume {
     signature: Signature,
     /// A kept name also keeps its index's definition, which the snapshot's id does not.
     pub tag: Option<String>,
-    /// The time at which a subquery reads a table that no earlier request has pinned.
+    /// The time at which a subquery reads a table that no earlier request has read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub as_of: Option<DateTime<Utc>>,
     /// A digest of the first request's `snapshot`, and its `max_staleness_ms`.
@@ -145,28 +145,28 @@ impl Resume {
     }
 
     /// What the batch reads of its `table`.
-    pub async fn pin(
+    pub async fn take_source(
         &self,
         node: &Node,
         table: &Arc<FollowedTable>,
         rights: &Rights,
         deadline: Instant,
     ) -> std::result::Result<Source, QueryError> {
-        let pin = async || {
-            let source = self.pin_as_known(node, table, deadline).await;
+        let take = async || {
+            let source = self.take_as_known(node, table, deadline).await;
             source.map_err(|failure| table.refusal(failure, self.snapshot_id, true))
         };
-        match pin().await {
+        match take().await {
             Err(error) if error.code == ErrorCode::BadRequest => {}
             source => return source,
         }
         let mut repeated = RepeatedTables::default();
         repeated.add(&table.name, Some(&self.reading), &Default::default());
         let doubt = repeated.catch_up(node, rights, deadline).await;
-        pin().await.map_err(|error| doubt.cast_on(error))
+        take().await.map_err(|error| doubt.cast_on(error))
     }
 
-    async fn pin_as_known(
+    async fn take_as_known(
         &self,
         node: &Node,
         table: &Arc<FollowedTable>,
@@ -176,7 +176,7 @@ impl Resume {
             (version.snapshot_id(), searched(version)) == (self.snapshot_id, self.searched)
         };
         let by_name = match self.tag.clone().map(SnapshotChoice::Ref) {
-            Some(name) => Some(node.pin(table, Some(&name), deadline).await),
+            Some(name) => Some(node.take_version(table, Some(&name), deadline).await),
             None => None,
         };
         let version = match by_name {
@@ -209,7 +209,7 @@ impl Resume {
         let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
         let is_signed =
             || node.cluster.key().has_tagged(&[PURPOSE, &to_bytes(&self.root)], &self.signature);
-        let gone = match node.pin(table, exact.as_ref(), deadline).await {
+        let gone = match node.take_version(table, exact.as_ref(), deadline).await {
             Err(gone) if gone.is_absence() && is_signed() => gone,
             version => return version,
         };

@@ -1,4 +1,4 @@
-//! The other tables that subqueries and joins read. Each is pinned to one version for all of a query's pages, or
+//! The other tables that subqueries and joins read. Each stays at one version for all of a query's pages, or
 //! for all of a batch, as the searched table is. So is the earlier snapshot that `since` names.
 
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::pin::late;
 use super::plan::bad;
 use super::source::{Origin, Source, Wanted, kept_names};
+use super::version_choice::late;
 use crate::api::{
     Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots, Since,
     SnapshotChoice, SnapshotName,
@@ -67,7 +67,7 @@ pub struct SideOrigin {
     pub chosen: Option<u64>,
 }
 
-/// The sides that a query or a batch has pinned so far, and the way to further ones.
+/// The sides that a query or a batch has taken so far, and the way to further ones.
 #[derive(Clone)]
 pub struct Sides {
     rights: Rights,
@@ -75,13 +75,13 @@ pub struct Sides {
     table: Arc<str>,
     searched: Wanted,
     /// By each name under which a table was asked for.
-    pinned: Vec<PinnedSide>,
-    /// How many more it may pin.
+    taken: Vec<TakenSide>,
+    /// How many more it may take.
     room: usize,
 }
 
 #[derive(Clone)]
-struct PinnedSide {
+struct TakenSide {
     name: String,
     /// The digest of a choice of `since`, or of one that some queries of a batch make for themselves.
     /// Nothing else reads it.
@@ -92,7 +92,7 @@ struct PinnedSide {
 impl Sides {
     /// For a request that wants the `searched` snapshot of `table`.
     pub fn new(rights: Rights, table: &FollowedTable, searched: Wanted) -> Self {
-        Self { rights, table: table.name.clone(), searched, pinned: Vec::new(), room: SIDE_TABLES }
+        Self { rights, table: table.name.clone(), searched, taken: Vec::new(), room: SIDE_TABLES }
     }
 
     /// Goes on for a query that sends this `reading` back.
@@ -100,7 +100,7 @@ impl Sides {
         self.searched.kept = kept_names(reading);
     }
 
-    /// Pins the versions that earlier pages or requests have read, and then the `chosen` ones.
+    /// Takes the versions that earlier pages or requests have read, and then the `chosen` ones.
     pub async fn begin(
         &mut self,
         node: &Node,
@@ -113,7 +113,8 @@ impl Sides {
             self.add(&origin.table, None, Ok(side));
         }
         for (name, choice) in chosen {
-            let side = Box::pin(self.pin(node, name, WantedSide::Chosen(choice), deadline)).await?;
+            let side =
+                Box::pin(self.take(node, name, WantedSide::Chosen(choice), deadline)).await?;
             side.check(choice)?;
         }
         Ok(())
@@ -145,12 +146,12 @@ impl Sides {
         deadline: Instant,
     ) -> SideOutcome<Side> {
         let table = self.table.clone();
-        self.pin(node, &table, WantedSide::Since(since), deadline)
+        self.take(node, &table, WantedSide::Since(since), deadline)
             .await
             .map_err(|error| of_since(error.code.because(without_side(&table, &error.message))))
     }
 
-    /// Pins what queries of a batch chose for themselves in its `earlier` requests. A failure is only theirs.
+    /// Takes what queries of a batch chose for themselves in its `earlier` requests. A failure is only theirs.
     pub async fn resume_own(&mut self, node: &Node, earlier: &[SideOrigin], deadline: Instant) {
         for origin in earlier {
             let side = Box::pin(self.resumed(node, origin, deadline)).await;
@@ -179,7 +180,7 @@ impl Sides {
         searched: &Source,
         deadline: Instant,
     ) -> SideOutcome<Side> {
-        self.pin(node, name, WantedSide::Usual(searched), deadline).await
+        self.take(node, name, WantedSide::Usual(searched), deadline).await
     }
 
     /// The sides of one `query` of a batch: its own choices, and for other tables the batch's. All
@@ -195,30 +196,30 @@ impl Sides {
         for (name, choice) in &query.side_snapshots {
             own.push((
                 name,
-                Box::pin(self.pin(node, name, WantedSide::Own(choice), deadline)).await?,
+                Box::pin(self.take(node, name, WantedSide::Own(choice), deadline)).await?,
             ));
         }
         let is_chosen = |side: &Side| own.iter().any(|(_, it)| it.table() == side.table());
-        let mut pinned: Vec<_> = (own.iter())
-            .map(|(name, side)| PinnedSide {
+        let mut taken: Vec<_> = (own.iter())
+            .map(|(name, side)| TakenSide {
                 name: name.to_string(),
                 only_for: None,
                 side: Ok(side.clone()),
             })
             .collect();
-        let shared = self.pinned.iter().filter(|it| it.only_for.is_none());
-        pinned.extend(shared.filter(|it| !it.side.as_ref().is_ok_and(is_chosen)).cloned());
+        let shared = self.taken.iter().filter(|it| it.only_for.is_none());
+        taken.extend(shared.filter(|it| !it.side.as_ref().is_ok_and(is_chosen)).cloned());
         if let Some(since) = &query.since {
             let side = Box::pin(self.since(node, since, deadline)).await?;
             let (name, only_for) = (self.table.to_string(), side.chosen);
-            pinned.push(PinnedSide { name, only_for, side: Ok(side) });
+            taken.push(TakenSide { name, only_for, side: Ok(side) });
         }
-        Ok(Self { pinned, ..self.clone() })
+        Ok(Self { taken, ..self.clone() })
     }
 
     /// Goes on with `side`, which has taken the place of another version of its snapshot.
     pub fn replace(&mut self, side: &Side) {
-        let all = self.pinned.iter_mut().flat_map(|it| &mut it.side);
+        let all = self.taken.iter_mut().flat_map(|it| &mut it.side);
         all.filter(|it| it.identity() == side.identity()).for_each(|it| *it = side.clone());
     }
 
@@ -227,16 +228,16 @@ impl Sides {
         self.rights.check(name)
     }
 
-    /// Those that it has pinned.
+    /// Those that it has taken.
     pub fn all(&self) -> impl Iterator<Item = &Side> {
-        self.pinned.iter().flat_map(|it| &it.side)
+        self.taken.iter().flat_map(|it| &it.side)
     }
 
     /// Has their snapshots kept for a stream. One that only some queries have chosen fails only those.
     pub async fn keep(&mut self, deadline: impl Fn() -> Instant) -> SideOutcome<()> {
-        for PinnedSide { only_for, side, .. } in &mut self.pinned {
-            let Ok(pinned) = side else { continue };
-            match pinned.keep(deadline()).await {
+        for TakenSide { only_for, side, .. } in &mut self.taken {
+            let Ok(taken) = side else { continue };
+            match taken.keep(deadline()).await {
                 Err(error) if only_for.is_some() => *side = Err(error),
                 kept => kept?,
             }
@@ -247,14 +248,14 @@ impl Sides {
     /// What a batch must remember: the versions for all its queries, and those that some chose for themselves.
     pub fn origins(&self) -> [Vec<SideOrigin>; 2] {
         [false, true].map(|is_own| {
-            let pinned = self.pinned.iter().filter(|it| it.only_for.is_some() == is_own);
-            let sides = pinned.flat_map(|it| &it.side).filter(|it| !it.is_searched);
+            let taken = self.taken.iter().filter(|it| it.only_for.is_some() == is_own);
+            let sides = taken.flat_map(|it| &it.side).filter(|it| !it.is_searched);
             let origins = sides.map(|side| side.origin());
             origins.unique_by(|it| (it.table.clone(), it.chosen)).collect()
         })
     }
 
-    async fn pin(
+    async fn take(
         &mut self,
         node: &Node,
         name: &str,
@@ -262,8 +263,8 @@ impl Sides {
         deadline: Instant,
     ) -> SideOutcome<Side> {
         let only_for = wanted.only_for();
-        let known = self.pinned.iter_mut().find(|it| it.name == name && it.only_for == only_for);
-        if let Some(PinnedSide { side, .. }) = known {
+        let known = self.taken.iter_mut().find(|it| it.name == name && it.only_for == only_for);
+        if let Some(TakenSide { side, .. }) = known {
             if let (Ok(side), WantedSide::Usual(searched)) = (&mut *side, wanted)
                 && side.is_searched
             {
@@ -286,7 +287,7 @@ impl Sides {
     }
 
     fn add(&mut self, name: &str, only_for: Option<u64>, side: SideOutcome<Side>) {
-        self.pinned.push(PinnedSide { name: name.to_owned(), only_for, side });
+        self.taken.push(TakenSide { name: name.to_owned(), only_for, side });
         self.room = self.room.saturating_sub(1);
     }
 
@@ -309,7 +310,7 @@ impl Sides {
         wanted: WantedSide<'_>,
         deadline: Instant,
     ) -> SideOutcome<Side> {
-        let alike = self.pinned.iter().filter(|it| it.only_for == wanted.only_for());
+        let alike = self.taken.iter().filter(|it| it.only_for == wanted.only_for());
         let mut known = alike.flat_map(|it| &it.side).filter(|it| !it.is_searched);
         if let Some(side) = known.find(|side| *side.table() == table.name) {
             return Ok(side.clone());

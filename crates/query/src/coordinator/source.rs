@@ -10,8 +10,8 @@ use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::pin::{late, unless_outage};
 use super::reading::view_for;
+use super::version_choice::{late, unless_outage};
 use crate::api::{ErrorCode, Note, QueryError, Reading, SnapshotChoice, SnapshotId};
 use crate::failure::Failure;
 use crate::follow::{FollowedTable, Freshness, Staleness};
@@ -121,9 +121,10 @@ impl Wanted {
         lost: Option<ObjectRef>,
         deadline: Instant,
     ) -> std::result::Result<Source, Failure> {
-        let pin = async |choice: Option<SnapshotChoice>| {
-            let (version, staleness) =
-                node.pin_after(table, choice.as_ref(), self.freshness, lost, deadline).await?;
+        let take = async |choice: Option<SnapshotChoice>| {
+            let (version, staleness) = node
+                .take_version_after(table, choice.as_ref(), self.freshness, lost, deadline)
+                .await?;
             let tag = if let Some(SnapshotChoice::Ref(name)) = choice { Some(name) } else { None };
             let is_bound = self.is_named();
             let found = if is_bound { HowFound::ByName } else { HowFound::AsHead };
@@ -132,7 +133,7 @@ impl Wanted {
         };
         if let Some(SnapshotChoice::Exact(id)) = self.choice {
             for name in &self.kept {
-                let by_name = pin(Some(SnapshotChoice::Ref(name.clone())));
+                let by_name = take(Some(SnapshotChoice::Ref(name.clone())));
                 match Box::pin(unless_outage(table, by_name, deadline)).await {
                     Some(Ok(source)) if source.view.snapshot_id() == Some(id.0) => {
                         return Ok(source);
@@ -142,7 +143,7 @@ impl Wanted {
                 }
             }
         }
-        pin(self.choice.clone()).await
+        take(self.choice.clone()).await
     }
 }
 

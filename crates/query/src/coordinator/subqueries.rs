@@ -11,12 +11,12 @@ use tokio::time::{Instant, timeout_at};
 use super::cursor::PagingProgress;
 use super::join::{Joins, of_join};
 use super::keys::{FoundKeys, KeyFinder};
-use super::pin::late;
 use super::plan::{Plan, bad, context_of, is_short};
 use super::query::{Query, Subqueried, planned_by};
 use super::sides::{Side, Sides, of_side};
 use super::since;
 use super::source::Source;
+use super::version_choice::late;
 use crate::api::{JoinedTable, QueryError, SearchRequest};
 use crate::failure::Result;
 use crate::node::Node;
@@ -75,7 +75,7 @@ pub async fn planned<'a>(
             joins.answer_tests(predicates, &finder).await
         };
         timeout_at(time.end, Box::pin(answered)).await.map_err(late)??;
-        // Their files may have been judged by a later policy than the one that let them be pinned.
+        // Their files may have been judged by a later policy than the one that let them be opened.
         request.join.values().try_for_each(|joined| sides.check_right(&joined.table))?;
     }
     if let Some(since) = &request.since {
@@ -168,7 +168,7 @@ impl Runner<'_> {
             recovered.map_err(|error| of_side(&table, error))?;
             self.sides.replace(&side);
         };
-        // Its files may have been judged by a later policy than the one that let it be pinned.
+        // Its files may have been judged by a later policy than the one that let it be opened.
         self.sides.check_right(&table)?;
         context.answer(bound, SubqueryResult { has_rows: rows > 0, has_null, list });
         self.note(side);

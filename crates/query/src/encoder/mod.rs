@@ -58,7 +58,7 @@ impl Encoders {
     }
 
     /// Notes which of the vector columns of `table` have one. `index` has their names in `described`.
-    pub(crate) fn mark(
+    pub(crate) fn note_columns(
         &self,
         table: &str,
         [current, described]: [&Schema; 2],

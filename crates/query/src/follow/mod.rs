@@ -20,6 +20,6 @@ mod table;
 mod tables;
 
 pub use knowledge::freshness::{Freshness, Staleness};
-pub use knowledge::state::{Pinned, TableState};
+pub use knowledge::state::{DatedVersion, TableState};
 pub use table::{ASK_EVERY, FollowedTable};
 pub use tables::FollowedTables;

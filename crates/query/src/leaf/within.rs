@@ -14,7 +14,7 @@ use crate::admission::Use;
 use crate::calls::reply;
 use crate::failure::Result;
 use crate::limits::ROWS_WITHIN;
-use crate::protocol::mining::{MiningWindow, RowWithFile, ScoreMark, Shortlist, Shortlisted};
+use crate::protocol::mining::{MiningWindow, RowWithFile, ScorePlace, Shortlist, Shortlisted};
 use crate::protocol::{Cost, Near, Nearby, Reply, RowId};
 
 /// A list has room to grow, and is copied into the reply.
@@ -99,8 +99,9 @@ impl Leaf<'_> {
             let of_cells = |segments: &Segments, cells| {
                 let mut found = segments.sweep(reads, &sweep, cells)?;
                 found.retain(|row| {
-                    stretch
-                        .is_none_or(|it| it.holds(&ScoreMark { lower: row.bounds.0, row: id(row) }))
+                    stretch.is_none_or(|it| {
+                        it.holds(&ScorePlace { lower: row.bounds.0, row: id(row) })
+                    })
                 });
                 let of_segments = found.chunk_by(|a, b| a.segment == b.segment);
                 all(of_segments.map(|rows| listed(reads, rows, &scopes, groups.as_ref())))

@@ -46,7 +46,7 @@ use tokio::sync::OnceCell;
 pub use files::{Files, OpenFile};
 pub use kind::PartKind;
 pub use lowest::LowestAddresses;
-pub use mounts::Pin;
+pub use mounts::Retainer;
 pub use objects::Objects;
 pub use parts::Part;
 pub use ranges::COPY_CHUNK_BYTES;

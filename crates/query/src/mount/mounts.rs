@@ -1,4 +1,4 @@
-//! The parsed headers that a node holds for one table: those that its plan pins, and those that
+//! The parsed headers that a node holds for one table: those that its plan retains, and those that
 //! queries have used lately.
 
 use std::any::Any;
@@ -17,19 +17,19 @@ use crate::failure::Result;
 #[derive(Default)]
 pub struct Mounts {
     entries: RwLock<HashMap<ObjectId, Arc<MountSlot>>>,
-    /// The entries that may have no pin. A sweep looks at these alone.
+    /// The entries that may have no retainer. A sweep looks at these alone.
     loose: Mutex<HashSet<ObjectId>>,
 }
 
 #[derive(Default)]
 struct MountSlot {
     value: OnceCell<Arc<dyn Any + Send + Sync>>,
-    pins: AtomicUsize,
+    retainers: AtomicUsize,
     is_used: AtomicBool,
 }
 
 /// Keeps a header mounted, once it has been, until this is dropped.
-pub struct Pin {
+pub struct Retainer {
     mounts: Arc<Mounts>,
     key: ObjectId,
     entry: Arc<MountSlot>,
@@ -56,26 +56,26 @@ impl Mounts {
         if let Some(mounted) = self.get(key) {
             return Ok(mounted);
         }
-        let pin = self.pin(key);
+        let retainer = self.retain(key);
         let open = || Box::pin(async { Result::Ok(Arc::new(open().await?) as _) });
-        let mounted = pin.entry.value.get_or_try_init(open).await?.clone().downcast();
+        let mounted = retainer.entry.value.get_or_try_init(open).await?.clone().downcast();
         mounted.map_err(|_| ErrorCode::Internal.because(format!("{key} has two types")).into())
     }
 
-    pub fn pin(self: &Arc<Self>, key: ObjectId) -> Pin {
+    pub fn retain(self: &Arc<Self>, key: ObjectId) -> Retainer {
         let mut entries = self.entries.write();
         let entry = entries.entry(key).or_default().clone();
-        entry.pins.fetch_add(1, Relaxed);
-        Pin { mounts: self.clone(), key, entry }
+        entry.retainers.fetch_add(1, Relaxed);
+        Retainer { mounts: self.clone(), key, entry }
     }
 
-    /// Unmounts what has been neither pinned nor used since the last sweep.
+    /// Unmounts what has been neither retained nor used since the last sweep.
     pub fn sweep(&self) {
         let loose = std::mem::take(&mut *self.loose.lock());
         let (mut spared, mut unmounted) = (Vec::new(), Vec::new());
         for key in loose {
             let mut entries = self.entries.write();
-            match entries.get(&key).filter(|entry| entry.pins.load(Relaxed) == 0) {
+            match entries.get(&key).filter(|entry| entry.retainers.load(Relaxed) == 0) {
                 Some(entry) if entry.is_used.swap(false, Relaxed) => spared.push(key),
                 Some(_) => unmounted.push(entries.remove(&key)),
                 None => {}
@@ -92,16 +92,16 @@ impl Mounts {
     }
 }
 
-impl Pin {
+impl Retainer {
     pub fn is_mounted(&self) -> bool {
         self.entry.value.initialized()
     }
 }
 
-impl Drop for Pin {
+impl Drop for Retainer {
     fn drop(&mut self) {
         self.entry.is_used.store(true, Relaxed);
-        if self.entry.pins.fetch_sub(1, Relaxed) == 1 {
+        if self.entry.retainers.fetch_sub(1, Relaxed) == 1 {
             self.mounts.loose.lock().insert(self.key);
         }
     }
@@ -112,9 +112,9 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_header_stays_while_it_is_pinned_or_used_and_goes_soon_after() {
+    async fn a_header_stays_while_it_is_retained_or_used_and_goes_soon_after() {
         let (mounts, keys) = (Arc::<Mounts>::default(), [0, 1, 2].map(ObjectId::derived));
-        let pin = mounts.pin(keys[0]);
+        let retainer = mounts.retain(keys[0]);
         for key in keys {
             mounts.get_or_open(key, async || Ok(7)).await.unwrap();
         }
@@ -122,8 +122,8 @@ mod tests {
             mounts.sweep();
             assert_eq!(mounts.get(keys[1]), Some(Arc::new(7)));
         }
-        assert!(pin.is_mounted() && mounts.count::<i32>() == 2);
-        drop(pin);
+        assert!(retainer.is_mounted() && mounts.count::<i32>() == 2);
+        drop(retainer);
         (0..2).for_each(|_| mounts.sweep());
         assert_eq!(mounts.entries.read().len(), 0);
     }

@@ -277,7 +277,7 @@ impl Objects {
         self.ranges.cache.protect(ObjectId::derived(self.store().location()), objects);
     }
 
-    /// Unmounts what has been neither pinned nor used since the last call. Returns the objects whose
+    /// Unmounts what has been neither retained nor used since the last call. Returns the objects whose
     /// headers nobody holds any longer.
     pub fn unmount_unused(&self) -> Vec<ObjectId> {
         self.mounts.sweep();

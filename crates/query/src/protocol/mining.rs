@@ -33,7 +33,7 @@ pub enum MineTask {
 
 /// Orders rows by their least scores, without ties.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct ScoreMark {
+pub struct ScorePlace {
     pub lower: f64,
     pub row: RowId,
 }
@@ -42,26 +42,26 @@ pub struct ScoreMark {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct MiningWindow {
     pub shares: Range<u32>,
-    pub after: Option<ScoreMark>,
-    pub until: Option<ScoreMark>,
+    pub after: Option<ScorePlace>,
+    pub until: Option<ScorePlace>,
     pub most: usize,
 }
 
 /// A row with bounds on its score, and its file.
 pub type RowWithFile = (Arc<str>, Near);
 
-/// All rows of a stretch that may hit, up to the mark `until` if it has one.
+/// All rows of a stretch that may hit, up to the place `until` if it has one.
 #[derive(Default)]
 pub struct Shortlist {
     pub rows: Vec<RowWithFile>,
-    pub until: Option<ScoreMark>,
+    pub until: Option<ScorePlace>,
 }
 
 /// A [`Shortlist`] as it travels.
 #[derive(Serialize, Deserialize)]
 pub struct Shortlisted {
     pub by_file: HashMap<Arc<str>, Vec<Near>>,
-    pub until: Option<ScoreMark>,
+    pub until: Option<ScorePlace>,
 }
 
 /// A key of a window's column `by`, and the rows that have it, each with its key of `order`.
@@ -98,7 +98,7 @@ pub struct ClippedRow {
     pub offset: u128,
 }
 
-impl ScoreMark {
+impl ScorePlace {
     pub fn of(near: &Near) -> Self {
         Self { lower: near.bounds.0, row: near.row }
     }
@@ -114,9 +114,9 @@ impl MiningWindow {
         self.shares.contains(&(xxh3_64(&lot.to_le_bytes()) as u32 % SHARES))
     }
 
-    pub fn holds(&self, mark: &ScoreMark) -> bool {
-        self.after.is_none_or(|after| after.compare(mark).is_lt())
-            && self.until.is_none_or(|until| mark.compare(&until).is_le())
+    pub fn holds(&self, place: &ScorePlace) -> bool {
+        self.after.is_none_or(|after| after.compare(place).is_lt())
+            && self.until.is_none_or(|until| place.compare(&until).is_le())
     }
 }
 
@@ -126,7 +126,7 @@ impl Shortlist {
 
     /// Takes in other rows of the same stretch.
     pub fn add(&mut self, Shortlisted { by_file, until }: Shortlisted) {
-        self.until = self.until.into_iter().chain(until).min_by(ScoreMark::compare);
+        self.until = self.until.into_iter().chain(until).min_by(ScorePlace::compare);
         for (file, rows) in by_file {
             self.rows.extend(rows.into_iter().map(|near| (file.clone(), near)));
         }
@@ -141,18 +141,18 @@ impl Shortlist {
         }
         self.rows.retain(|(_, near)| {
             near.group.is_none_or(|group| near.bounds.0 <= of_group[&group])
-                && self.until.is_none_or(|until| ScoreMark::of(near).compare(&until).is_le())
+                && self.until.is_none_or(|until| ScorePlace::of(near).compare(&until).is_le())
         });
         if self.rows.len() > most {
-            let (_, (_, last), _) = self.rows.select_nth_unstable_by(most.max(1) - 1, by_mark);
-            self.until = Some(ScoreMark::of(last));
+            let (_, (_, last), _) = self.rows.select_nth_unstable_by(most.max(1) - 1, by_place);
+            self.until = Some(ScorePlace::of(last));
             self.rows.truncate(most.max(1));
         }
     }
 }
 
-pub fn by_mark((_, a): &RowWithFile, (_, b): &RowWithFile) -> Ordering {
-    ScoreMark::of(a).compare(&ScoreMark::of(b))
+pub fn by_place((_, a): &RowWithFile, (_, b): &RowWithFile) -> Ordering {
+    ScorePlace::of(a).compare(&ScorePlace::of(b))
 }
 
 impl From<Shortlist> for Shortlisted {

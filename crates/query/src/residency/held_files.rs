@@ -156,7 +156,7 @@ impl HeldFiles {
             self.is_short_of_room |= role == Role::Answers && for_columns < column_bytes;
             files_so_far += files.count().saturating_sub(1);
             let delays_readiness = files_so_far <= FILES_BEFORE_READY;
-            if let unmounted @ 1.. = files.pin_page_maps(for_page_maps) {
+            if let unmounted @ 1.. = files.retain_page_maps(for_page_maps) {
                 let chore = Chore::MountPageMaps(files.clone(), unmounted);
                 missing.push(Missing { chore, urgency, delays_readiness });
             }

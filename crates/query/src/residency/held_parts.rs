@@ -19,7 +19,7 @@ use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
 use super::share::TakenCalls;
 use super::sources::WantedObject;
-use crate::mount::{MountedSegment, Objects, OpenFile, Part, PartKind, Pin, Version};
+use crate::mount::{MountedSegment, Objects, OpenFile, Part, PartKind, Retainer, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
 const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
@@ -53,9 +53,9 @@ pub struct HeldParts {
     /// The objects of those parts, each once.
     wanted: Vec<(WantedObject, Role)>,
     /// By the names under which the parts are mounted.
-    pins: HashMap<ObjectId, Pin>,
+    retainers: HashMap<ObjectId, Retainer>,
     /// A shard is mounted as soon as it is copied, and stays so while the rest of its stripe comes.
-    shard_pins: Vec<Pin>,
+    shard_retainers: Vec<Retainer>,
     /// The objects that the last plan has room for.
     granted: HashSet<ObjectId>,
     /// Those that it has none for.
@@ -67,13 +67,13 @@ pub struct HeldParts {
 
 impl HeldParts {
     pub fn new(objects: Arc<Objects>) -> Self {
-        let (pins, shard_pins, granted, roomless, copied, signs) = Default::default();
+        let (retainers, shard_retainers, granted, roomless, copied, signs) = Default::default();
         Self {
             objects,
             parts: Vec::new(),
             wanted: Vec::new(),
-            pins,
-            shard_pins,
+            retainers,
+            shard_retainers,
             granted,
             roomless,
             copied,
@@ -227,7 +227,8 @@ impl HeldParts {
         }
         self.drop_partial_replicas(&mut protected, missing);
         let shards = self.wanted.iter().filter(|(it, role)| it.is_shard && *role != Role::HasCopy);
-        self.shard_pins = shards.map(|(it, _)| self.objects.mounts.pin(it.object.id)).collect();
+        self.shard_retainers =
+            shards.map(|(it, _)| self.objects.mounts.retain(it.object.id)).collect();
         let are_all_copying = self.starts_with_all() && !missing.is_empty();
         self.objects.ranges.are_all_copying.store(are_all_copying, Relaxed);
         protected.iter().for_each(|object| _ = self.copied.entry(*object).or_default());
@@ -268,7 +269,7 @@ impl HeldParts {
             lakepin_cluster::allow_huge_pages(true);
         }
         let (mut known, mut counted, mut fits) =
-            (std::mem::take(&mut self.pins), HashSet::default(), true);
+            (std::mem::take(&mut self.retainers), HashSet::default(), true);
         let parts = self.parts.iter().filter(|(_, role, ..)| *role != Role::HasCopy);
         for &(ref part, role, urgency, _) in parts.unique_by(|(part, ..)| part.mount_key()) {
             let headers = part.copied().into_iter().filter(|object| counted.insert(object.id));
@@ -279,11 +280,11 @@ impl HeldParts {
             };
             *room_bytes = left;
             let key = part.mount_key();
-            let pin = known.remove(&key).unwrap_or_else(|| self.objects.mounts.pin(key));
+            let retainer = known.remove(&key).unwrap_or_else(|| self.objects.mounts.retain(key));
             // A replica is asked only while it is warm.
             let is_of_use = role != Role::Replicates
                 || part.copied().iter().all(|object| self.granted.contains(&object.id));
-            if !pin.is_mounted() && is_of_use {
+            if !retainer.is_mounted() && is_of_use {
                 let chore = Chore::Mount(
                     self.objects.clone(),
                     part.clone(),
@@ -291,7 +292,7 @@ impl HeldParts {
                 );
                 missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
             }
-            self.pins.insert(key, pin);
+            self.retainers.insert(key, retainer);
         }
         fits
     }
@@ -304,7 +305,7 @@ impl HeldParts {
             if objects.clone().all(|id| self.granted.contains(&id) || wanted.contains(&id))
                 || role == Role::Replicates
                 || role.is_third()
-                || !self.pins.contains_key(&part.mount_key())
+                || !self.retainers.contains_key(&part.mount_key())
             {
                 continue;
             }

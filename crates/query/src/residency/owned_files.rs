@@ -18,7 +18,7 @@ use tokio::sync::OnceCell;
 
 use super::sources::Sources;
 use crate::failure::Result;
-use crate::mount::{Files, Objects, OpenFile, Pin};
+use crate::mount::{Files, Objects, OpenFile, Retainer};
 
 /// Pages reach the disk a little after they are read.
 const WRITE_WAIT: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ pub struct OwnedFiles {
     /// Empty, unless the segment is of format 4.
     shared_lists: Arc<[Arc<Files>]>,
     list: OnceCell<OwnedList>,
-    _list_pin: Option<Pin>,
+    _list_retainer: Option<Retainer>,
     held: Mutex<ListHoldings>,
 }
 
@@ -58,8 +58,8 @@ struct OwnedList {
 struct ListHoldings {
     /// The memory that the last plan has given to the page maps.
     room_for_maps: u64,
-    pins: Vec<Pin>,
-    /// How many of the pins are known to be mounted.
+    retainers: Vec<Retainer>,
+    /// How many of the retainers are known to be mounted.
     mounted: usize,
     /// The pages of each file's narrow columns, for the files that have been read.
     pages: Vec<Option<Vec<ObjectId>>>,
@@ -111,7 +111,7 @@ impl OwnedFiles {
                 Arc::default()
             },
             list: OnceCell::new(),
-            _list_pin: segment.files.map(|list| objects.mounts.pin(list.object.id)),
+            _list_retainer: segment.files.map(|list| objects.mounts.retain(list.object.id)),
             held: Mutex::default(),
             segment,
         })
@@ -185,20 +185,21 @@ impl OwnedFiles {
         self.list.get().map_or(self.segment.rows.into(), |list| list.rows)
     }
 
-    /// Pins the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
-    pub fn pin_page_maps(&self, bytes: u64) -> usize {
+    /// Retains the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
+    pub fn retain_page_maps(&self, bytes: u64) -> usize {
         self.held.lock().room_for_maps = bytes;
         if !self.list.initialized() {
             return self.count();
         }
         let count =
             self.fitting(bytes, self.page_map_bytes(), |file| page_map_bytes(self.entry(file)));
-        let ListHoldings { pins, mounted, .. } = &mut *self.held.lock();
-        pins.truncate(count);
-        let unpinned = self.entries().take(count).skip(pins.len());
-        pins.extend(unpinned.map(|entry| self.objects.mounts.pin(OpenFile::mount_key(entry))));
+        let ListHoldings { retainers, mounted, .. } = &mut *self.held.lock();
+        retainers.truncate(count);
+        let loose = self.entries().take(count).skip(retainers.len());
+        retainers.extend(loose.map(|entry| self.objects.mounts.retain(OpenFile::mount_key(entry))));
         *mounted = count.min(*mounted);
-        *mounted += pins[*mounted..].iter().take_while(|pin| pin.is_mounted()).count();
+        *mounted +=
+            retainers[*mounted..].iter().take_while(|retainer| retainer.is_mounted()).count();
         count - *mounted
     }
 
@@ -210,8 +211,14 @@ impl OwnedFiles {
     ) -> Result<()> {
         self.open_list(&sources, urgency).await?;
         let room = self.held.lock().room_for_maps;
-        self.pin_page_maps(room);
-        let missing = self.held.lock().pins.iter().positions(|pin| !pin.is_mounted()).collect_vec();
+        self.retain_page_maps(room);
+        let missing = self
+            .held
+            .lock()
+            .retainers
+            .iter()
+            .positions(|retainer| !retainer.is_mounted())
+            .collect_vec();
         let missing = missing.into_iter().map(|file| self.entry(file)).collect_vec();
         let (objects, sources, mut mounts) = (&self.objects, &sources, Vec::new());
         let place = |it: &FileEntry| {
@@ -244,7 +251,7 @@ impl OwnedFiles {
         let mut held = self.held.lock();
         let guess = |file| (self.entry(file).file.rows as f64 * bytes_per_row) as u64;
         let size = |file| held.sizes.get(file).copied().flatten().unwrap_or_else(|| guess(file));
-        let count = self.fitting(granted, wanted, size).min(held.pins.len());
+        let count = self.fitting(granted, wanted, size).min(held.retainers.len());
         if held.protected.replace(count) != Some(count) {
             // The others may be evicted from now on, and so are looked for again when they have room.
             held.pages.iter_mut().skip(count).for_each(|pages| *pages = None);

@@ -36,8 +36,8 @@ impl Pattern {
     pub fn new(pieces: &[PatternPiece]) -> Self {
         // `%_` means `_%`, and in that order no character is passed over twice.
         let mut pieces = pieces.to_vec();
-        for marks in pieces.split_mut(|piece| matches!(piece, PatternPiece::Char(_))) {
-            marks.sort_by_key(|piece| *piece == PatternPiece::AnyText);
+        for wildcards in pieces.split_mut(|piece| matches!(piece, PatternPiece::Char(_))) {
+            wildcards.sort_by_key(|piece| *piece == PatternPiece::AnyText);
         }
         let mut stretches =
             pieces.split(|piece| *piece == PatternPiece::AnyText).map(FixedPart::new);

@@ -405,7 +405,7 @@ fn long_and_deep_filters_work_up_to_their_limits() {
 fn mangled_filters_never_panic() {
     let (table, mut rng) = (Table::new(), fastrand::Rng::with_seed(1));
     let filters = CASES.lines().map(|case| case.split_once('\t').unwrap().1).collect_vec();
-    let marks = "'\"()[].,:-+eE09_% \\é\0".chars().collect_vec();
+    let symbols = "'\"()[].,:-+eE09_% \\é\0".chars().collect_vec();
     let mut accepted = 0;
     for _ in 0..30_000 {
         let mut sql = rng.choice(&filters).unwrap().chars().collect_vec();
@@ -414,7 +414,7 @@ fn mangled_filters_never_panic() {
             let end = sql.len().min(start + rng.usize(0..4));
             let insert = match rng.u8(0..3) {
                 0 => rng.choice(&filters).unwrap().chars().skip(rng.usize(..20)).take(9).collect(),
-                1 => vec![*rng.choice(&marks).unwrap(); rng.choice([1, 1, 1, 40]).unwrap()],
+                1 => vec![*rng.choice(&symbols).unwrap(); rng.choice([1, 1, 1, 40]).unwrap()],
                 _ => Vec::new(),
             };
             sql.splice(start..end, insert);

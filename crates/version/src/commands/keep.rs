@@ -16,7 +16,7 @@ use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::metadata::gaps::SAFE_REMOVAL;
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::tags::{
     OwnTag, is_our_name, last_guard, last_post, may_tag, new_anchor, tagged_snapshot, tags,
 };
@@ -66,7 +66,7 @@ pub async fn keep_with(
     // The table may have had commits and an expiry while a planner was asked.
     let index = Index::load(catalog, &table.name).await?;
     let tagged = tagged_snapshot(&index.table, name);
-    let id = match snapshot_id.or(tagged.filter(|_| index.by_mark(name).is_none())) {
+    let id = match snapshot_id.or(tagged.filter(|_| index.by_seal(name).is_none())) {
         Some(id) if tagged == Some(id) => id,
         wanted => servable(&index, meant_by(&index, name, wanted)?).await?,
     };
@@ -76,8 +76,8 @@ pub async fn keep_with(
     if let Some(note) = note {
         record.notes.keep(name, note);
     }
-    let (record, mark) = (index.may_commit().then_some(&record), note.and_then(|it| it.mark));
-    match set_tag(&committing, &index.table, record, name, id, mark).await {
+    let (record, seal) = (index.may_commit().then_some(&record), note.and_then(|it| it.seal));
+    match set_tag(&committing, &index.table, record, name, id, seal).await {
         Ok(now) => confirm(catalog, &index, &now, name).await?,
         Err(Error::Lake(error @ LakeError::Denied(_))) if tagged.is_some() && note.is_some() => {
             tracing::warn!(%error, "the name is kept, but its tag stays as the engine has set it");
@@ -163,7 +163,7 @@ async fn write_note(
     let write = |stored: &mut Registration| {
         // Of two commands that keep one name at once, the first holds.
         let now = index.with_registration(stored);
-        let note = standing_note(&now, &log, name, id).or(present).map(|it| it.marked(name));
+        let note = standing_note(&now, &log, name, id).or(present).map(|it| it.sealed(name));
         let note = note.map(|it| *stored.notes.add_tag(name, it));
         if let Some(note) = note.filter(|_| index.table.refs.contains_key(name)) {
             stored.notes.keep(name, note);
@@ -174,14 +174,14 @@ async fn write_note(
     Ok((note, Arc::unwrap_or_clone(written)))
 }
 
-/// Notes that `name` is kept with the mark that its tag has in `table`.
+/// Notes that `name` is kept with the seal that its tag has in `table`.
 async fn confirm(catalog: &Catalog, index: &Index, table: &Table, name: &str) -> Result<()> {
-    let Some((id, mark)) = tagged_snapshot(table, name).zip(mark_in(table, name)) else {
+    let Some((id, seal)) = tagged_snapshot(table, name).zip(seal_in(table, name)) else {
         return Ok(());
     };
     let write = |stored: &mut Registration| {
-        let marked = stored.notes.tags_on(name, id).filter(|it| it.mark == Some(mark));
-        if let Some(&note) = marked.max_by_key(|it| it.holds_by_name) {
+        let sealed = stored.notes.tags_on(name, id).filter(|it| it.seal == Some(seal));
+        if let Some(&note) = sealed.max_by_key(|it| it.holds_by_name) {
             stored.notes.keep(name, note);
         }
         Ok(())
@@ -189,8 +189,8 @@ async fn confirm(catalog: &Catalog, index: &Index, table: &Table, name: &str) ->
     index.amend(catalog, write).await.map(drop)
 }
 
-fn mark_in(table: &Table, name: &str) -> Option<TagMark> {
-    table.refs.get(name).and_then(TagMark::of)
+fn seal_in(table: &Table, name: &str) -> Option<TagSeal> {
+    table.refs.get(name).and_then(TagSeal::of)
 }
 
 /// The catalog that takes our commits to `table`. Without an `index`, the consent of a dropped one counts.
@@ -269,17 +269,17 @@ async fn set_tag(
     record: Option<&Registration>,
     name: &str,
     snapshot_id: i64,
-    mark: Option<TagMark>,
+    seal: Option<TagSeal>,
 ) -> Result<Table> {
-    let (mut table, found) = (table.clone(), mark_in(table, name));
-    let mark = mark.or(found).unwrap_or(TagMark::PLAIN);
+    let (mut table, found) = (table.clone(), seal_in(table, name));
+    let seal = seal.or(found).unwrap_or(TagSeal::PLAIN);
     for tries in 1.. {
         if table.refs.contains_key(name) {
             table = catalog.settled(&table).await?;
         }
         require_free(&table, name, snapshot_id)?;
         // Of two commands that keep one name at once, the first holds.
-        if mark_in(&table, name).is_some_and(|it| it == mark || Some(it) != found) {
+        if seal_in(&table, name).is_some_and(|it| it == seal || Some(it) != found) {
             break;
         }
         let record = record.filter(|it| properties::stamp(&table) == Some(it.id));
@@ -287,7 +287,7 @@ async fn set_tag(
         // No later commit would make the upgrades, once the record is of today's format.
         let upgrades = upgrades(&table).into_iter().filter(|_| !record.is_empty());
         let (requirements, tags): (_, Vec<_>) =
-            upgrades.chain([(unmoved(&table, name), endless_tag(name, snapshot_id, mark))]).unzip();
+            upgrades.chain([(unmoved(&table, name), endless_tag(name, snapshot_id, seal))]).unzip();
         match catalog.commit(&table, requirements, [record, tags].concat()).await {
             Ok(tagged) if tagged.refs.contains_key(name) => return Ok(tagged),
             Ok(_) => return Err(Error::Invalid("the catalog does not keep tags".into())),
@@ -358,8 +358,8 @@ pub async fn release_with(
     let Some(index) = noting else { return Ok(snapshot_id) };
     let end = |stored: &mut Registration| {
         stored.notes.release(name);
-        if let Some(marked) = index.by_mark(name).filter(|_| !is_gone) {
-            stored.notes.void(name, marked);
+        if let Some(sealed) = index.by_seal(name).filter(|_| !is_gone) {
+            stored.notes.void(name, sealed);
         }
         Ok(())
     };

@@ -236,12 +236,12 @@ impl Follower {
     }
 
     /// Whether no later registry could give the tag `name` another definition, if there is such a tag.
-    /// That takes a mark, since a note changes without a commit, and one read since the tag was set.
+    /// That takes a seal, since a note changes without a commit, and one read since the tag was set.
     pub fn has_state_for(&self, name: &str) -> bool {
         let tag = |table: &Table| table.refs.get(name).filter(|it| !it.is_branch()).cloned();
         let before = self.reads.table_before_state.lock().as_ref().and_then(tag);
         let index = self.latest.borrow();
-        before == tag(&index.table) && (before.is_none() || index.by_mark(name).is_some())
+        before == tag(&index.table) && (before.is_none() || index.by_seal(name).is_some())
     }
 
     fn source(&self) -> Arc<RegistryView> {

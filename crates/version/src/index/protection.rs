@@ -4,7 +4,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::index::Index;
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::snapshots::needs_pin;
 use crate::metadata::tags::{kept, tags};
 use crate::rules::properties;
@@ -63,7 +63,7 @@ fn gets_tags(table: &Table) -> bool {
 
 /// Whether `keep` has named it. Any other tag may age out, or be moved by a job, while it is read.
 pub(crate) fn is_kept_by_a_user(table: &Table, snapshot_id: i64) -> bool {
-    let is_named = |name: &String| TagMark::of(&table.refs[name]).is_some();
+    let is_named = |name: &String| TagSeal::of(&table.refs[name]).is_some();
     let tags = kept(table);
     tags.iter().any(|tag| tag.snapshot_id == snapshot_id && is_named(&tag.name))
 }

@@ -2,7 +2,7 @@
 //!
 //! A table does not show when a tag was set, nor which indexes have served it. So nothing is inferred:
 //!
-//! 1. A tag whose [mark](TagMark) names one of this index's definitions has that one, unless it was released
+//! 1. A tag whose [seal](TagSeal) names one of this index's definitions has that one, unless it was released
 //!    and could not be removed.
 //! 2. Any other has the definition that `keep` has noted for its name and its snapshot.
 //! 3. Without such a note, it is refused.
@@ -11,7 +11,7 @@ use itertools::iproduct;
 
 use crate::index::Index;
 use crate::index::upgrading::tags::EarlierRule;
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::tags::{kept, tagged_snapshot};
 use crate::stored::log::versions::Versions;
 use crate::stored::tag_notes::TagNote;
@@ -23,7 +23,7 @@ impl Index {
         if !self.registration.is_of_format_7 {
             return EarlierRule::new(self, log).note(name);
         }
-        self.by_mark(name).or_else(|| self.registration.notes.by_name(name, id))
+        self.by_seal(name).or_else(|| self.registration.notes.by_name(name, id))
     }
 
     /// The same for all its tags, with their names.
@@ -32,16 +32,16 @@ impl Index {
         names.filter_map(|name| self.served_tag(log, &name).map(|note| (name, note))).collect()
     }
 
-    /// The note that the mark of the tag `name` stands for, even if the registry has lost it.
-    pub(crate) fn by_mark(&self, name: &str) -> Option<TagNote> {
+    /// The note that the seal of the tag `name` stands for, even if the registry has lost it.
+    pub(crate) fn by_seal(&self, name: &str) -> Option<TagNote> {
         let Self { table, registration, .. } = self;
         let tag = table.refs.get(name)?;
-        let (id, mark) = (tag.snapshot_id, TagMark::of(tag).filter(|it| *it != TagMark::PLAIN)?);
+        let (id, seal) = (tag.snapshot_id, TagSeal::of(tag).filter(|it| *it != TagSeal::PLAIN)?);
         let schemas = table.metadata.schemas_iter().map(|it| Some(it.schema_id())).chain([None]);
         let possible = iproduct!(schemas, &registration.definitions)
-            .map(|(schema_id, it)| TagNote { schema_id, ..TagNote::new(id, it.id) }.marked(name));
+            .map(|(schema_id, it)| TagNote { schema_id, ..TagNote::new(id, it.id) }.sealed(name));
         let noted = registration.notes.tags_on(name, id).copied();
-        noted.chain(possible).find(|note| note.mark == Some(mark)).filter(|note| !note.is_void)
+        noted.chain(possible).find(|note| note.seal == Some(seal)).filter(|note| !note.is_void)
     }
 
     /// What a snapshot is searched with now, unless it gets no version.

@@ -9,7 +9,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 
 use crate::metadata::gaps::{heads, leaves_a_gap};
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::snapshots::oldest_first;
 use crate::times::{LONGEST_READING_HOLDS, wall_clock_ms};
 
@@ -155,7 +155,7 @@ pub(crate) fn guard_post(table: &Table) -> Option<i64> {
 /// Its name ends with the id of the `index`, since tags outlast a reset of the properties.
 pub(crate) fn new_guard(index: ObjectId, generation: u64, snapshot_id: i64) -> TableUpdate {
     let ref_name = format!("{}-{index}", new_name(GUARD_PREFIX, generation));
-    TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
+    TableUpdate::SetSnapshotRef { ref_name, reference: TagSeal::PLAIN.on(snapshot_id) }
 }
 
 /// The snapshot for a guard that takes the place of the refs that are `going`. A table without another ref
@@ -169,12 +169,12 @@ pub(crate) fn last_post(table: &Table, going: impl Fn(&str) -> bool) -> Option<i
 /// A guard of no index.
 pub(crate) fn new_last_guard(snapshot_id: i64) -> TableUpdate {
     let ref_name = new_name(GUARD_PREFIX, 0);
-    TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
+    TableUpdate::SetSnapshotRef { ref_name, reference: TagSeal::PLAIN.on(snapshot_id) }
 }
 
 pub(crate) fn new_anchor(snapshot_id: i64) -> TableUpdate {
     let ref_name = new_name(ANCHOR_PREFIX, 0);
-    TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
+    TableUpdate::SetSnapshotRef { ref_name, reference: TagSeal::PLAIN.on(snapshot_id) }
 }
 
 /// Whether `table` has a guard that is meant to be moved on: an index's, or one that can age.

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result};
 use crate::metadata::judged::Judged;
 use crate::metadata::locations::{is_folder_of, is_same_place, parent_of};
-use crate::metadata::mark::TagMark;
 use crate::metadata::parts;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
 use crate::stored::accepted::Accepted;
 use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT, format_for, json};
@@ -203,17 +203,17 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     let is_implied = |note: &TagNote| {
         (index.definitions.len(), note.definition, note.schema_id)
             == (1, Some(index.latest().id), None)
-            && note.mark != Some(TagMark::PLAIN)
+            && note.seal != Some(TagSeal::PLAIN)
             && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
     };
-    let own_mark = |mark: Option<TagMark>| mark.filter(|it| *it != TagMark::PLAIN);
+    let own_seal = |seal: Option<TagSeal>| seal.filter(|it| *it != TagSeal::PLAIN);
     let is_needed = |name: &str, note: &TagNote| {
         if tagged_snapshot(table, name) != Some(note.snapshot_id) {
             return note.is_kept && note.gone_at_ms.is_none() && !is_implied(note);
         }
-        match own_mark(TagMark::of(&table.refs[name])) {
-            Some(mark) if note.mark == Some(mark) => !is_implied(note),
-            mark => note.holds_by_name || (!index.is_of_format_7 && mark == own_mark(note.mark)),
+        match own_seal(TagSeal::of(&table.refs[name])) {
+            Some(seal) if note.seal == Some(seal) => !is_implied(note),
+            seal => note.holds_by_name || (!index.is_of_format_7 && seal == own_seal(note.seal)),
         }
     };
     let mut record = without_folders(index.clone());

@@ -156,16 +156,16 @@ impl Notes {
         self.give_name(name, note).is_kept = true;
     }
 
-    /// Ends the notes of `name`. They stay for their marks, and so that no older copy brings them back.
+    /// Ends the notes of `name`. They stay for their seals, and so that no older copy brings them back.
     pub(crate) fn release(&mut self, name: &str) {
         for note in self.tags.get_mut(name).into_iter().flatten() {
             (note.holds_by_name, note.is_kept) = (false, false);
         }
     }
 
-    /// Also ends the note that a tag which stays has as its mark.
-    pub(crate) fn void(&mut self, name: &str, marked: TagNote) {
-        self.add_tag(name, marked).is_void = true;
+    /// Also ends the note that a tag which stays has as its seal.
+    pub(crate) fn void(&mut self, name: &str, sealed: TagNote) {
+        self.add_tag(name, sealed).is_void = true;
     }
 
     /// The names that `keep` has confirmed and nobody has released, with their snapshots.

@@ -4,7 +4,7 @@
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 
 /// What a tag is searched with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,21 +16,21 @@ pub struct TagNote {
     /// The schema of its version, once that must stay. It can be read with this one and its snapshot's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schema_id: Option<i32>,
-    /// Whether it holds for any tag of its name on its snapshot. If not, only its mark leads to it.
+    /// Whether it holds for any tag of its name on its snapshot. If not, only its seal leads to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub holds_by_name: bool,
     /// Whether it is the last that `keep` has confirmed for its name, which is then reported if it is lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
-    /// Whether it was released while its tag stayed, so that not even its mark leads to it.
+    /// Whether it was released while its tag stayed, so that not even its seal leads to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_void: bool,
     /// Since when a planner has missed the tag in the table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gone_at_ms: Option<i64>,
     /// A tag of `keep` bears this.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) mark: Option<TagMark>,
+    #[serde(rename = "mark", default, skip_serializing_if = "Option::is_none")]
+    pub(crate) seal: Option<TagSeal>,
     /// Whether release 0.5.0 let it give way when its snapshot got another definition.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) gives_way: bool,
@@ -47,17 +47,17 @@ impl TagNote {
             is_kept: false,
             is_void: false,
             gone_at_ms: None,
-            mark: None,
+            seal: None,
             gives_way: false,
         }
     }
 
     /// The note of a tag `name` of `keep` that is searched like this one.
-    pub(crate) fn marked(self, name: &str) -> Self {
-        let mark =
-            self.definition.map(|it| TagMark::new(name, self.snapshot_id, it, self.schema_id));
+    pub(crate) fn sealed(self, name: &str) -> Self {
+        let seal =
+            self.definition.map(|it| TagSeal::new(name, self.snapshot_id, it, self.schema_id));
         Self {
-            mark: self.mark.or(mark),
+            seal: self.seal.or(seal),
             holds_by_name: false,
             is_kept: false,
             is_void: false,
@@ -69,7 +69,7 @@ impl TagNote {
 
     /// Whether one note does for both tags.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
-        let key = |it: &Self| (it.snapshot_id, it.definition, it.mark);
+        let key = |it: &Self| (it.snapshot_id, it.definition, it.seal);
         key(self) == key(other) && self.schema_id.zip(other.schema_id).is_none_or(|(a, b)| a == b)
     }
 }

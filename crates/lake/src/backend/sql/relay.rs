@@ -147,7 +147,7 @@ impl Upstream {
         #[allow(deprecated, reason = "`sqlx` uses ring too")]
         let provider = Arc::new(ring::default_provider());
         let authorities = match mode {
-            // That is the mark of `with_libpqs_authorities`. An empty file is shown by its name.
+            // That is the sign of `with_libpqs_authorities`. An empty file is shown by its name.
             _ if given.get("sslrootcert").is_some_and(String::is_empty) => None,
             PgSslMode::VerifyCa | PgSslMode::VerifyFull => pem("sslrootcert")?,
             _ => None,

@@ -111,7 +111,7 @@ fn host_and_port(server: &str) -> Option<(&str, &str)> {
 /// Makes two parameters of `host=name:port`, and leaves any other as it is.
 fn with_port_apart(parameter: &str) -> String {
     let server = parameter.strip_prefix("host=").map(unescaped).unwrap_or_default();
-    let is_in_a_host = |mark: char| mark.is_ascii_alphanumeric() || "-.".contains(mark);
+    let is_in_a_host = |symbol: char| symbol.is_ascii_alphanumeric() || "-.".contains(symbol);
     match host_and_port(&server) {
         Some((host, port)) if !port.is_empty() && host.chars().all(is_in_a_host) => {
             format!("host={host}&port={port}")
@@ -120,8 +120,8 @@ fn with_port_apart(parameter: &str) -> String {
     }
 }
 
-fn until<'a>(text: &'a str, marks: &[char]) -> &'a str {
-    text.split(marks).next().unwrap_or(text)
+fn until<'a>(text: &'a str, symbols: &[char]) -> &'a str {
+    text.split(symbols).next().unwrap_or(text)
 }
 
 fn unescaped(text: &str) -> String {

@@ -30,11 +30,11 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::cursor::PagingProgress;
-use super::pin::late;
 use super::prompt::Prompts;
 use super::repeats::{Doubt, RepeatedTables};
 use super::sides::Sides;
 use super::source::{Source, Wanted, kept_names};
+use super::version_choice::late;
 use super::{Arrival, PLAN_SHARE, deadline_of, freshness_of, named_sides, subqueries};
 use crate::activity::{Asks, QueryRecord};
 use crate::admission::meter::Meter;
@@ -136,7 +136,7 @@ impl Node {
 }
 
 impl MiningJob {
-    /// Pins all that the request reads, and encodes its prompt.
+    /// Takes a version of all that the request reads, and encodes its prompt.
     async fn new(
         node: Arc<Node>,
         table: &str,
@@ -159,7 +159,7 @@ impl MiningJob {
         let search = Arc::unwrap_or_clone(prompts.encode(&Arc::new(search), None, deadline).await?);
         let mut sides = Sides::new(rights, &table, wanted);
         sides.begin_query(&node, &[], &search, deadline).await?;
-        named_sides::pin_for_one(&node, &search, &source, &mut sides, deadline).await?;
+        named_sides::take_for_one(&node, &search, &source, &mut sides, deadline).await?;
         let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
         let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
         let sides = sides.into();

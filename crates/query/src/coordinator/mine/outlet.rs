@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use crate::admission::{Charged, Reservation};
 use crate::api::{MineProgress, QueryError, Reading};
 
-/// Starts every message, and the mark that ends the stream.
+/// Starts every message, and the bytes that end the stream.
 const CONTINUATION: [u8; 4] = [0xFF; 4];
 const REST_OF_END: [u8; 4] = [0; 4];
 /// Proxies commonly give up after a minute of silence.

@@ -13,7 +13,7 @@ use crate::failure::Result;
 use crate::mount::PartKind;
 use crate::protocol::SegmentTask;
 use crate::protocol::mining::{
-    MineTask, MiningWindow, RowWithFile, SHARES, ScoreMark, Shortlist, Shortlisted, by_mark,
+    MineTask, MiningWindow, RowWithFile, SHARES, ScorePlace, Shortlist, Shortlisted, by_place,
 };
 
 /// What one sweep of the codes aims to list.
@@ -36,7 +36,7 @@ pub struct Unread {
 enum End {
     #[default]
     NotBegun,
-    At(ScoreMark),
+    At(ScorePlace),
     AllListed,
 }
 
@@ -46,7 +46,7 @@ impl Unread {
         match (self.listed.front(), self.end) {
             (Some((_, next)), _) => next.bounds.0.min(f64::MAX),
             (None, End::NotBegun) => f64::NEG_INFINITY,
-            (None, End::At(mark)) => mark.lower.min(f64::MAX),
+            (None, End::At(place)) => place.lower.min(f64::MAX),
             (None, End::AllListed) => f64::INFINITY,
         }
     }
@@ -73,7 +73,7 @@ impl Unread {
         let matching = &quota.into_iter().fold(ranked, |ranked, quota| quota.narrowing(ranked));
         let sweep = aim.sweep();
         let segments = &query.directory().segments_matching(matching).await;
-        let after = if let End::At(mark) = self.end { Some(mark) } else { None };
+        let after = if let End::At(place) = self.end { Some(place) } else { None };
         let ask = |shares, until, most| {
             let (field, stretch) = (aim.column.field, MiningWindow { shares, after, until, most });
             let task = SegmentTask::Mine(
@@ -120,7 +120,7 @@ impl Unread {
             }
         }
         list.keep(depth * 3 / 2);
-        list.rows.sort_unstable_by(by_mark);
+        list.rows.sort_unstable_by(by_place);
         self.listed.extend(list.rows);
         self.end = list.until.map_or(End::AllListed, End::At);
         Ok(())

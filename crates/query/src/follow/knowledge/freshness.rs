@@ -38,7 +38,7 @@ impl Freshness {
     }
 }
 
-/// When a pinned snapshot was last known to be the head, if its request has named a bound.
+/// When a query's snapshot was last known to be the head, if its request has named a bound.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Staleness(pub(super) Option<Instant>);
 

@@ -84,7 +84,7 @@ impl Served {
 }
 
 /// The version that answers a query, and how old it is.
-pub type Pinned = (Arc<Version>, Staleness);
+pub type DatedVersion = (Arc<Version>, Staleness);
 
 impl TableState {
     pub(in crate::follow) fn new(observation: Observation) -> Self {
@@ -114,7 +114,7 @@ impl TableState {
     }
 
     /// The served version, if it is as fresh as a request asks.
-    pub fn within(&self, freshness: Freshness) -> Option<Pinned> {
+    pub fn within(&self, freshness: Freshness) -> Option<DatedVersion> {
         let Served { version, proved_at, .. } = self.served.as_ref().filter(|_| !self.gone)?;
         let proved_at = proved_at.filter(|at| freshness.allows(*at))?;
         let is_named = freshness.is_named();

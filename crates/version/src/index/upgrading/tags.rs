@@ -1,7 +1,7 @@
 //! What release 0.5.0 searched the tags with. Nodes go by that until the upgrade, which writes it down.
 //!
-//! 1. A tag of `keep` has the definition that its mark names, and is refused if that is none of this
-//!    index's. Once an engine has moved it, its mark no longer counts.
+//! 1. A tag of `keep` has the definition that its seal names, and is refused if that is none of this
+//!    index's. Once an engine has moved it, its seal no longer counts.
 //! 2. A tag that an even earlier release has noted has the definition of its note.
 //! 3. Any other tag is searched like its snapshot, unless that snapshot has had definitions that give one
 //!    query different answers, or a note without a definition says that another index may have served it.
@@ -14,7 +14,7 @@ use lakepin_lake::{Catalog, Table};
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::find::Standing;
-use crate::metadata::mark::TagMark;
+use crate::metadata::seal::TagSeal;
 use crate::metadata::since::Since;
 use crate::metadata::tags::{KeptTag, kept, tagged_snapshot};
 use crate::rules::properties;
@@ -42,8 +42,8 @@ impl<'a> EarlierRule<'a> {
                 || it.table.as_ref().is_some_and(|then| then.is_logged_by(&index.table))
         };
         for deed in std::mem::take(&mut notes.kept_elsewhere).into_iter().filter(is_ours) {
-            let marked = notes.tags_on(&deed.name, deed.snapshot_id).filter(|it| it.mark.is_some());
-            if let Ok(&note) = marked.unique_by(|it| it.definition).exactly_one().map_err(drop) {
+            let sealed = notes.tags_on(&deed.name, deed.snapshot_id).filter(|it| it.seal.is_some());
+            if let Ok(&note) = sealed.unique_by(|it| it.definition).exactly_one().map_err(drop) {
                 notes.keep(&deed.name, note);
             }
         }
@@ -84,38 +84,38 @@ impl<'a> EarlierRule<'a> {
     pub fn note(&self, name: &str) -> Option<TagNote> {
         let Index { table, registration, state, .. } = self.index;
         let id = tagged_snapshot(table, name)?;
-        let mark = self.mark_of(name);
-        if mark.is_some_and(|it| it != TagMark::PLAIN) {
-            return self.index.by_mark(name);
+        let seal = self.seal_of(name);
+        if seal.is_some_and(|it| it != TagSeal::PLAIN) {
+            return self.index.by_seal(name);
         }
         let notes = registration.notes.tags_on(name, id).copied();
-        let notes = notes.filter(|it| it.mark.is_none_or(|it| it == TagMark::PLAIN));
+        let notes = notes.filter(|it| it.seal.is_none_or(|it| it == TagSeal::PLAIN));
         let notes = notes.chain(self.restored_note(name, id)).collect_vec();
         let is_earlier =
-            |it: &TagNote| it.mark.is_none() && !it.gives_way && it.gone_at_ms.is_none();
-        if mark.is_some() || notes.iter().any(is_earlier) {
+            |it: &TagNote| it.seal.is_none() && !it.gives_way && it.gone_at_ms.is_none();
+        if seal.is_some() || notes.iter().any(is_earlier) {
             // Only a restore brings back a tag that a planner has seen go.
-            let may_be_back = mark.is_some() || !state.is_continued_by(table);
+            let may_be_back = seal.is_some() || !state.is_continued_by(table);
             let mut own = notes.iter().filter(|it| may_be_back || it.gone_at_ms.is_none());
-            // Those releases gave all kept tags one mark, so it tells nothing where the notes disagree.
-            match own.clone().min_by_key(|it| (it.mark != mark, !is_earlier(it))) {
+            // Those releases gave all kept tags one seal, so it tells nothing where the notes disagree.
+            match own.clone().min_by_key(|it| (it.seal != seal, !is_earlier(it))) {
                 Some(note) if own.all(|it| it.definition == note.definition) => {
                     return note.definition.and(Some(*note));
                 }
-                None if mark.is_some() && self.may_be_of_another_index(id) => return None,
+                None if seal.is_some() && self.may_be_of_another_index(id) => return None,
                 _ => {}
             }
         }
         self.like_its_snapshot(table.metadata.snapshot_by_id(id)?, &notes)
     }
 
-    /// The mark of the tag `name`, unless that was made for another snapshot.
-    fn mark_of(&self, name: &str) -> Option<TagMark> {
+    /// The seal of the tag `name`, unless that was made for another snapshot.
+    fn seal_of(&self, name: &str) -> Option<TagSeal> {
         let tag = self.index.table.refs.get(name)?;
         let mut notes = self.index.registration.notes.tags.get(name).into_iter().flatten();
-        TagMark::of(tag).filter(|&mark| {
-            mark == TagMark::PLAIN
-                || !notes.any(|it| it.snapshot_id != tag.snapshot_id && it.mark == Some(mark))
+        TagSeal::of(tag).filter(|&seal| {
+            seal == TagSeal::PLAIN
+                || !notes.any(|it| it.snapshot_id != tag.snapshot_id && it.seal == Some(seal))
         })
     }
 
@@ -126,7 +126,7 @@ impl<'a> EarlierRule<'a> {
         let served = self.definitions_of(snapshot).into_iter().map(Some);
         let had = notes.iter().chain([&present]).map(|it| it.definition).chain(served);
         let had: Vec<_> = had.unique().map(|id| index.known(id?)).collect::<Option<_>>()?;
-        let is_its = |it: &&TagNote| it.mark.is_none() && it.definition == present.definition;
+        let is_its = |it: &&TagNote| it.seal.is_none() && it.definition == present.definition;
         let note = notes.iter().rfind(is_its).copied();
         (had.iter().tuple_combinations().all(|(a, b)| a.answers_like(b, metadata, snapshot)))
             .then(|| note.unwrap_or(TagNote { gives_way: true, ..present }))

@@ -158,7 +158,7 @@ impl Scene {
         keep(&self.planner.catalog, &self.load().0, tag, Some(id)).await.unwrap();
     }
 
-    /// Sets an engine's tag and keeps it. It ends without a mark, so only its note says what it means.
+    /// Sets an engine's tag and keeps it. It ends without a seal, so only its note says what it means.
     async fn keep_plain(&self, tag: &str, id: i64) {
         self.world.tag(tag, id);
         self.keep(tag, id).await;

@@ -14,7 +14,7 @@ const ADDRESSES: [&str; 4] = ["", "", "", "other"];
 enum Tag {
     Absent,
     Plain,
-    Marked(ObjectId),
+    Sealed(ObjectId),
 }
 
 struct Run {
@@ -99,7 +99,7 @@ impl Run {
     }
 
     fn definition_of(&self, tag: Tag) -> Option<ObjectId> {
-        if let Tag::Marked(definition) = tag { Some(definition) } else { self.noted }
+        if let Tag::Sealed(definition) = tag { Some(definition) } else { self.noted }
     }
 
     /// What a `keep` at the bound address does. Says whether it succeeds.
@@ -110,7 +110,7 @@ impl Run {
         let definition = self.definition_of(tag).unwrap_or(self.present);
         self.noted = Some(definition);
         if self.has_commits {
-            self.histories[0].1 = Tag::Marked(definition);
+            self.histories[0].1 = Tag::Sealed(definition);
         }
         true
     }
@@ -184,7 +184,7 @@ async fn run(seed: u64) -> usize {
 }
 
 #[test]
-fn a_tag_has_the_definition_of_its_mark_or_else_that_of_its_note() {
+fn a_tag_has_the_definition_of_its_seal_or_else_that_of_its_note() {
     let seeds = std::env::var("TAG_SEEDS").map_or(100, |it| it.parse().unwrap());
     let run = |seed| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{ErrorCode, QueryError, SnapshotChoice};
 use crate::failure::{Failure, Result};
-use crate::follow::{FollowedTable, Freshness, Pinned, Staleness, TableState};
+use crate::follow::{DatedVersion, FollowedTable, Freshness, Staleness, TableState};
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -26,31 +26,31 @@ const UNANSWERED_AFTER: Duration = Duration::from_secs(1);
 const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 impl Node {
-    pub(super) async fn pin(
+    pub(super) async fn take_version(
         &self,
         table: &Arc<FollowedTable>,
         choice: Option<&SnapshotChoice>,
         deadline: Instant,
     ) -> Result<Arc<Version>> {
-        Ok(self.pin_after(table, choice, Freshness::default(), None, deadline).await?.0)
+        Ok(self.take_version_after(table, choice, Freshness::default(), None, deadline).await?.0)
     }
 
     /// The same for a request's `freshness`, or once a file of the version with the root `lost` is gone.
     /// That version comes again only if the latest state still names it, so that the indexers will repair it.
-    pub(super) async fn pin_after(
+    pub(super) async fn take_version_after(
         &self,
         table: &Arc<FollowedTable>,
         choice: Option<&SnapshotChoice>,
         freshness: Freshness,
         mut lost: Option<ObjectRef>,
         deadline: Instant,
-    ) -> Result<Pinned> {
+    ) -> Result<DatedVersion> {
         table.observer.uses.note();
         let wanted = match choice {
             None => return self.proving(table, freshness, fresh(table, freshness, deadline)).await,
             Some(SnapshotChoice::AtLeast(id)) => {
-                let pinned = Box::pin(self.at_least(table, id.0, freshness, deadline));
-                return self.proving(table, freshness, pinned).await;
+                let taken = Box::pin(self.at_least(table, id.0, freshness, deadline));
+                return self.proving(table, freshness, taken).await;
             }
             Some(SnapshotChoice::Exact(id)) => WantedSnapshot::Exact(id.0),
             Some(SnapshotChoice::Ref(name)) => WantedSnapshot::Ref(name.clone()),
@@ -97,14 +97,14 @@ impl Node {
         Ok((timeout_at(deadline, found).await.map_err(late)??, Staleness::default()))
     }
 
-    /// Waits until a version is `pinned`. The usual reads are too rare to prove a strict `freshness`, and
+    /// Waits until a version is `taken`. The usual reads are too rare to prove a strict `freshness`, and
     /// in a large cluster too rare to wait for.
     async fn proving(
         &self,
         table: &FollowedTable,
         freshness: Freshness,
-        pinned: impl Future<Output = Result<Pinned>>,
-    ) -> Result<Pinned> {
+        taken: impl Future<Output = Result<DatedVersion>>,
+    ) -> Result<DatedVersion> {
         let read = async {
             match freshness.is_strict() {
                 true => Box::pin(self.keep_reading(table)).await,
@@ -113,7 +113,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            pinned = pinned => pinned,
+            taken = taken => taken,
             never = read => match never {},
         }
     }
@@ -133,7 +133,7 @@ impl Node {
         id: i64,
         freshness: Freshness,
         deadline: Instant,
-    ) -> Result<Pinned> {
+    ) -> Result<DatedVersion> {
         let wanted = WantedSnapshot::AtLeast(id);
         let mut state = table.subscribe();
         let descendant = |state: &TableState| {
@@ -173,15 +173,15 @@ impl Node {
                 sleep(RESOLVE_EVERY).await;
             }
         };
-        let pinned = async {
+        let taken = async {
             tokio::select! {
                 biased;
-                Some(pinned) = served => Ok(pinned),
+                Some(taken) = served => Ok(taken),
                 resolved = resolved => resolved,
             }
         };
-        let pinned = timeout_at(deadline, pinned).await;
-        pinned.unwrap_or_else(|_| {
+        let taken = timeout_at(deadline, taken).await;
+        taken.unwrap_or_else(|_| {
             if let Some(silence) = asked_at.map(|at| at.elapsed()).filter(|it| *it > UNANSWERED_AFTER) {
                 let silence = silence.as_secs();
                 let message = format!(
@@ -209,7 +209,7 @@ impl Node {
         id: i64,
         newest: VersionEntry,
         freshness: Freshness,
-    ) -> Option<Pinned> {
+    ) -> Option<DatedVersion> {
         let mut state = table.subscribe();
         let served = state.borrow().within(freshness);
         if let Some((served, staleness)) =
@@ -278,12 +278,16 @@ fn check_past(time: DateTime<Utc>, last_commit: Option<DateTime<Utc>>) -> Result
 
 /// The served version, once it is proved fresh. This waits only while
 /// that is about to happen.
-async fn fresh(table: &FollowedTable, freshness: Freshness, deadline: Instant) -> Result<Pinned> {
+async fn fresh(
+    table: &FollowedTable,
+    freshness: Freshness,
+    deadline: Instant,
+) -> Result<DatedVersion> {
     let mut state = table.subscribe();
     let asked_at = Instant::now();
     loop {
         let until = match &*state.borrow_and_update() {
-            state if let Some(pinned) = state.within(freshness) => return Ok(pinned),
+            state if let Some(taken) = state.within(freshness) => return Ok(taken),
             state if state.has_fresh_observation(freshness) || state.fresh().is_some() => deadline,
             state if state.is_starting() => deadline.min(asked_at + STARTING_WAIT),
             state => return Err(state.staleness(freshness).into()),
