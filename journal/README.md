@@ -167,6 +167,7 @@ An entry whose code has been deleted says so under its title.
 | [time-of-the-checks](time-of-the-checks.md) | Running all checks side by side | Current |
 | [cores-of-their-own](cores-of-their-own.md) | Judging lateness apart from load, and records with too few answers | Current |
 | [failures-by-chance](failures-by-chance.md) | Tests that failed now and then, and the length of a full run | Current |
+| [edge-cases](edge-cases.md) | The cases that the manual's rules do not show | Current |
 | [structure](structure.md) | Names, the stages of a query, and circles of imports | Current |
 | [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
 | [checking-0.5.0](checking-0.5.0.md) | The independent check of every promise, with Spark as the writer and the truth | Current |

@@ -15,11 +15,12 @@ Snapshot, manifest, data file, tag and branch mean what they do in Iceberg. The 
 | [Hold](publishing-without-a-race.md#clean-up) | The 130 s for which a superseded version keeps its files, so that running queries can finish. |
 | [Mask](../docs/architecture.md#a-segment) | The set of a segment's deleted rows. |
 | [Page map](fleet-row-fetch.md#the-page-map) | The byte ranges of a data file's Parquet pages, with which one row can be read without the footer. |
-| [Pin](registry.md#what-is-stored) | A temporary Iceberg tag on a snapshot whose files a later commit removed, while queries may still read them, or on one that a cursor or a batch is reading. |
+| [Pin](registry.md#what-is-stored) | A temporary Iceberg tag on a snapshot whose files a later commit removed, while queries may still read them, or on one that a cursor or a batch is reading. Older entries also say that a query *pins* a version, where the code now says that it *takes* one. |
 | [Record](registry.md#what-is-stored) | The copy of an index's entry in the registry that the table's properties hold. |
 | [Registry](registry.md#what-is-stored) | The file that lists the indexes of a table and its copies, with their definitions and bindings. |
 | [Root](../docs/architecture.md) | The immutable object that lists everything in one version. |
 | [Row map](row-map.md#the-layout-of-a-row-map) | The map from a segment's row numbers to addresses. |
+| [Seal](registry.md#what-is-stored) | The digest of a kept name's definition, in the last digits of its tag's maximum age. Older entries, and the registry's stored field, call it a *mark*. |
 | [Segment](segment-layout.md#segment) | An immutable index of the vectors, words and filter values of up to 16M rows. |
 | [Stamp](registry.md#what-is-stored) | The index's id in the table's properties and in the guard's name. |
 | [State file](publishing-without-a-race.md#publishing) | The file that says which versions exist. Publishing replaces it with a conditional write. |

@@ -33,6 +33,9 @@ The lint now exempts none. It later came to check every folder too. `scripts/cir
 The planner's had the usual causes, and four moves broke it. `Base` went down to the version that it wraps, and `Positions` to the tasks that return it. `Dispatcher`, which needs the key index, left `Tasks`, which the key index needs. A transition now sizes its tasks itself.
 Three of the planner's names were metaphors: `Herald` is now `SegmentAnnouncer`, `Lender` is `StagedSegments`, and `Leap` is `StepwiseChange`.
 
+"Pin" had three meanings and "mark" five. A *pin* is now only a temporary tag: a query *takes* a version, and a `Retainer` keeps a header mounted. A *mark* is only a record in the directory of cells: a kept tag bears a *seal*, and mining goes on from a `ScorePlace`.
+Stored names did not change, so the registry's field and the old formats in `migrate` still say `mark`. Others' terms stay too, such as a pinned certificate, a byte order mark and the web page's marked hits.
+
 ## Repeated code
 
 A search for runs of six like lines listed 173 pairs. Nearly all are lists of constants or fields, signatures that a trait prescribes, or the set-up of tests.

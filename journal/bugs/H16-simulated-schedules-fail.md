@@ -175,4 +175,4 @@ A query's cost is unknown until it has run, and a burst can bring more work than
 and among several clients each is owed only an equal share.
 
 A model that had not written that proof checked it. It holds for every policy, but it does not show that the present policy misses as seldom as one could. The one known waste, a window that a costly query cuts in a lull, was removed above without a gain.
-[Sharing a cluster](../../docs/load.md#limits) states the limit, and `the_p99_is_within_its_bound_in_every_burst` still shows it.
+[Sharing a cluster](../../docs/load.md#waiting-and-refusals) states the limit, and `the_p99_is_within_its_bound_in_every_burst` still shows it.

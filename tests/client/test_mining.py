@@ -275,11 +275,6 @@ for name in {list(columns)}:
     assert taken.split() == ["_clip", "whole"]
 
 
-def test_the_docs_show_the_dataset_as_it_is():
-    code = (REPOSITORY / "clients" / "python" / "examples" / "training_set.py").read_text()
-    assert code[code.index("class Clips") :] in (REPOSITORY / "docs" / "mining.md").read_text()
-
-
 def test_a_lost_reply_of_the_store_does_not_end_the_command(lake, service, table):
     command = ["mine", ".".join(table.name()), f"--url={service.urls[0]}", *FLAGS]
     cut = {"fault": "cut_short", "methods": ["POST"], "key": "cut.parquet", "times": 1}

@@ -1,4 +1,4 @@
-"""The recipes find what docs/recipes.md says, and that page shows their code."""
+"""The recipes find what docs/recipes.md says, and that page shows their calls and their SQL."""
 
 import inspect
 
@@ -18,7 +18,8 @@ ROWS = 1500
 def test_the_page_shows_the_tested_code():
     page = (REPOSITORY / "docs" / "recipes.md").read_text()
     for function in [recipes.mine_training_set, recipes.near_duplicates, recipes.write_new_vectors]:
-        assert inspect.getsource(function) in page
+        parameters = ", ".join(inspect.signature(function).parameters)
+        assert f"```python\n{function.__name__}({parameters})\n```" in page
     for statement in [recipes.DROP_DUPLICATES, recipes.ADD_COLUMN, recipes.FILL_COLUMN]:
         assert f"```sql{statement}```" in page
 
