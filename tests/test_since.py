@@ -201,6 +201,22 @@ def test_columns_may_change_meanwhile(lake, service):
             found(sql, key)
 
 
+def test_a_field_that_a_list_has_gained_was_no_null_list(lake, service):
+    """W500."""
+    table = lake.create_table("since.gained", pa.table({"frame_id": [1], "seen": [[{"size": 2}]]}))
+    service.index(table, "--filter=frame_id,seen.size")
+    first = head_of(table)
+    upsert(table, {"frame_id": 2, "seen": None})
+    service.catch_up(table)
+    table.update_schema().add_column(("seen", "grade"), LongType()).commit()
+    lake.lakepin("index", "alter", "since.gained", "--add-filter=seen.grade", "--wait")
+    service.catch_up(table)
+    ungraded = "NOT list_contains(seen.grade, 1)"
+    assert ids_of(service.search(table, filter=ungraded)) == [1]
+    with pytest.raises(Refused, match="since.snapshot: the index of that snapshot lacks"):
+        service.search(table, filter=ungraded, since=since(first))
+
+
 def upsert(table, *rows):
     """Returns the snapshot."""
     added = pa.Table.from_pylist(list(rows), schema_to_pyarrow(table.refresh().schema()))

@@ -333,6 +333,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W230](W230-a-window-lost-an-edge-frame.md): A window on floats lost an edge frame
 - [W383](W383-since-compares-digits-of-two-scales.md): `since` compared the digits of two scales
 - [W384](W384-since-misses-late-vectors.md): `since` missed the rows whose vectors came late
+- [W500](W500-since-takes-a-gained-field-for-a-null-list.md): `since` took a field that a list had gained for a null list
 - [H107](H107-a-batch-is-silent-while-it-encodes.md): A batch was silent while it encoded, until its client gave up
 - [H108](H108-one-stalled-segment-skipped-others.md): One stalled segment got healthy ones skipped
 - [H134](H134-anothers-stall-skips-healthy-segments.md): Another query's stall gets healthy segments skipped

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use futures::future::try_join_all;
 use itertools::{Itertools, izip};
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_segment::filter::bound::{Condition, Join, KeyRanges};
+use lakepin_segment::filter::bound::{Condition, Join, KeyRanges, up_to_list};
 use lakepin_segment::filter::{
     Expression, Extent, Predicate, Selected, check_single_valued, resolve_indexed,
 };
@@ -132,10 +132,11 @@ impl Comparison<'_> {
     /// unless its snapshot lacked it.
     fn check_columns(&self, context: &Context) -> std::result::Result<(), QueryError> {
         let (now, then, plan) = (&self.now.view, &self.then.view.root, &self.query.plan);
+        // A field that an older list has gained was a list of nulls, which is not null.
         let was_null = |field: i32| {
-            let column = now.schema().field_by_id(field.abs());
-            column.is_some_and(|it| it.initial_default.is_none())
-                && then.snapshot_schema.field_by_id(field.abs()).is_none()
+            let path = up_to_list(now.schema(), field.abs());
+            path.iter().all(|it| it.initial_default.is_none())
+                && path.last().is_some_and(|it| then.snapshot_schema.field_by_id(it.id).is_none())
         };
         let alike = then.columns_in(now.schema());
         let is_known = |field: &i32| alike.filters.contains(field) || was_null(*field);
