@@ -95,11 +95,8 @@ async fn scan_share(
     let largest = files.iter().map(|file| file.data.file_size_in_bytes()).max().unwrap_or(1);
     let at_once =
         (CONCURRENT_BYTES / largest).clamp(*CONCURRENT_FILES.start(), *CONCURRENT_FILES.end());
-    stream::iter(files)
-        .map(scan_file)
-        .buffer_unordered(at_once as usize)
-        .try_collect::<()>()
-        .await?;
+    // In any other order, all of these would come to wait for the slowest store behind a gateway.
+    stream::iter(files).map(scan_file).buffered(at_once as usize).try_collect::<()>().await?;
     Ok(scan.cases.iter().map(|(_, truth)| std::mem::take(&mut *truth.lock())).collect())
 }
 

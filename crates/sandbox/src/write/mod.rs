@@ -289,7 +289,8 @@ impl TableWriter {
             async move { self.write_frames(table, ids, 0).await }
         };
         let files: Vec<_> = ids.chunks(file_rows).map(write).collect();
-        stream::iter(files).buffer_unordered(self.args.parallel_files.get()).try_collect().await
+        // In any other order, all of these would come to wait for the slowest store behind a gateway.
+        stream::iter(files).buffered(self.args.parallel_files.get()).try_collect().await
     }
 
     async fn write_frames(&self, table: &Table, ids: Vec<u64>, revision: u64) -> Result<DataFile> {
