@@ -48,6 +48,9 @@ struct Options {
     /// Probes the shard as one of so many equal ones, each in memory of its own
     #[arg(long, value_delimiter = ',', default_value = "1")]
     times: Vec<usize>,
+    /// Then joins those shards' marks, up to each of so many MiB together, and probes again
+    #[arg(long, value_delimiter = ',')]
+    joined_mib: Vec<usize>,
     #[arg(long, default_value_t = 200)]
     probes: usize,
 }
@@ -225,6 +228,12 @@ fn main() {
     );
     for times in &options.times {
         shards.resize_with(*times, || Shard::open(&reads, object).unwrap());
+        probe(&options, &world, &segments, &tree, &shards);
+    }
+    for mib in &options.joined_mib {
+        shards.fill_with(|| Shard::open(&reads, object).unwrap());
+        let (count, seconds) = timed(|| Shard::join_marks(&shards, mib << 20));
+        println!("Joining {count} shards, up to {mib} MiB together, took {seconds:.2} CPU s");
         probe(&options, &world, &segments, &tree, &shards);
     }
 }

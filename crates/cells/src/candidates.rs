@@ -3,16 +3,18 @@
 //! All that is known of a mark lies in places of its own. So each step is a loop over all of a shard's marks, in
 //! which their waits for the memory overlap.
 
+use std::sync::Arc;
+
 use itertools::{Itertools, izip};
 use lakepin_blocks::Result;
-use lakepin_nearest::{Probed, Sighting, TIERS, Tier, TierReach};
+use lakepin_nearest::{MarkProbe, Probed, Sighting, TIERS, Tier, TierReach};
 use lakepin_segment::vector::{CellId, Request};
 
 use crate::census::reach;
 use crate::codes::{First, Layer, Second, end_of};
 use crate::lanes::probe::CodeProbe;
 use crate::lanes::{LANES, append, with_lanes};
-use crate::marks::{Agreeing, Gains, MarkLists, Marking};
+use crate::marks::{EntryMark, Gains, MarkLists, Marking, StripeProbe};
 use crate::matching::Matches;
 use crate::picks::{Picks, ScoredPicks};
 use crate::shard::Shard;
@@ -25,28 +27,27 @@ impl Stripe<'_> {
         &self,
         request: &Request,
         matches: &[Matches],
-        probes: &[lakepin_nearest::MarkProbe],
+        probes: &[MarkProbe],
     ) -> Result<Vec<Probed>> {
         self.check(request)?;
         let Some(marking) = self.tree.marking() else { return Ok(Vec::new()) };
         let scorer = Scorer::new(self.tree, marking, request);
         let largest = Tier::ALL.map(|tier| self.most_marks(tier));
-        let probed = |probe: &lakepin_nearest::MarkProbe| {
+        let marked = self.members.iter().zip(matches).filter_map(|(member, matches)| {
+            let marks =
+                member.shard.marks().filter(|_| member.indexes.iter().any(Option::is_some))?;
+            let reaches = Tier::ALL.map(|tier| reach(marks, tier, largest[tier as usize]));
+            let (lists, shard) = marks.place();
+            Some(MarkedMember { member, matches, lists, shard, reaches })
+        });
+        let marked = marked.collect_vec();
+        let probed = |probe: &MarkProbe| {
+            let mut probed = Probed::default();
             let mut aim = marking.aim(self.number, probe.direction.values());
-            let (mut probed, mut marks) = (Probed::default(), Vec::new());
-            for (member, matches) in self.members.iter().zip(matches) {
-                let is_asked = member.indexes.iter().any(Option::is_some);
-                let Some(lists) = member.shard.marks().filter(|_| is_asked) else { continue };
-                let reaches = Tier::ALL.map(|tier| reach(lists, tier, largest[tier as usize]));
-                let shares = std::array::from_fn(|tier| probe.shares[tier] * reaches[tier].times);
-                marks.clear();
-                let [marks_read, lists_read] =
-                    lists.sift(&mut aim, shares, probe.least_agreement, &mut marks);
-                probed.marks_read += marks_read;
-                probed.lists_read += lists_read;
-                let sifted = SiftedMarks::of(lists, &marks, matches, probe.echo);
+            for (own, marks) in marked.iter().zip(agreeing(&marked, &mut aim, probe, &mut probed)) {
+                let sifted = SiftedMarks::of(&marks, own.matches, probe.echo);
                 if !sifted.entries.is_empty() {
-                    scorer.sight(member, lists, &sifted, reaches, |it| probed.offer(it, probe));
+                    scorer.sight(own, &sifted, |it| probed.offer(it, probe));
                 }
             }
             probed.keep_best(probe);
@@ -54,6 +55,39 @@ impl Stripe<'_> {
         };
         Ok(probes.iter().map(probed).collect())
     }
+}
+
+/// A member whose marks are to be probed.
+struct MarkedMember<'a> {
+    member: &'a Member<'a>,
+    matches: &'a Matches,
+    lists: Arc<MarkLists>,
+    /// Which of their shards it is.
+    shard: usize,
+    reaches: [TierReach; TIERS],
+}
+
+/// The marks of each of some `members` that agree with a `probe`. What it reads is counted in `probed`.
+fn agreeing(
+    members: &[MarkedMember],
+    aim: &mut StripeProbe,
+    probe: &MarkProbe,
+    probed: &mut Probed,
+) -> Vec<Vec<EntryMark>> {
+    let mut all = vec![Vec::new(); members.len()];
+    for lists in members.iter().map(|it| &it.lists).unique_by(|it| Arc::as_ptr(it)) {
+        let sharing = members.iter().enumerate().filter(|(_, it)| Arc::ptr_eq(&it.lists, lists));
+        let (mut shares, mut marks) = (vec![[0.0; TIERS]; lists.shards()], Vec::new());
+        for (_, own) in sharing.clone() {
+            shares[own.shard] = std::array::from_fn(|it| probe.shares[it] * own.reaches[it].times);
+        }
+        let [marks_read, lists_read] = lists.sift(aim, &shares, probe.least_agreement, &mut marks);
+        probed.marks_read += marks_read;
+        probed.lists_read += lists_read;
+        let mut by_shard = lists.by_shard(&marks);
+        sharing.for_each(|(index, own)| all[index] = std::mem::take(&mut by_shard[own.shard]));
+    }
+    all
 }
 
 /// Those of a shard's agreeing marks that are worth scoring.
@@ -66,12 +100,11 @@ struct SiftedMarks {
 
 impl SiftedMarks {
     /// The `marks` that may match, or that are echoes.
-    fn of(lists: &MarkLists, marks: &Agreeing, matches: &Matches, echo: f32) -> Self {
-        let entries = marks.iter().map(|(number, _)| lists.entry_of(*number)).collect_vec();
-        let all = izip!(marks, &entries, matches.contain_each(&entries));
-        let (numbers, entries, verdicts) = all
-            .filter(|((_, agreement), _, is_match)| *is_match || *agreement >= echo)
-            .map(|(&(number, agreement), &entry, is_match)| (number, entry, (agreement, is_match)))
+    fn of(marks: &[EntryMark], matches: &Matches, echo: f32) -> Self {
+        let entries = marks.iter().map(|mark| mark.entry).collect_vec();
+        let (numbers, entries, verdicts) = izip!(marks, matches.contain_each(&entries))
+            .filter(|(mark, is_match)| *is_match || mark.agreement >= echo)
+            .map(|(mark, is_match)| (mark.number, mark.entry, (mark.agreement, is_match)))
             .multiunzip();
         Self { numbers, entries, verdicts }
     }
@@ -95,25 +128,23 @@ impl<'a> Scorer<'a> {
         Self { tree, probe, regions, origin, gains }
     }
 
-    /// Shows `seen` the sighting of each of the `sifted` marks of a `member` that has these `lists`.
+    /// Shows `seen` the sighting of each of the `sifted` marks of a member.
     fn sight(
         &self,
-        member: &Member,
-        lists: &MarkLists,
+        MarkedMember { member, lists, reaches, .. }: &MarkedMember,
         SiftedMarks { numbers, entries, verdicts }: &SiftedMarks,
-        reaches: [TierReach; TIERS],
         mut seen: impl FnMut(Sighting),
     ) {
         let (shard, terms, space) = (member.shard, self.probe.terms, &self.tree.space);
         let key = |score: f32| self.origin + f64::from(terms.key(score)) * space.unit;
         let ([firsts, seconds], of_factor) = (shard.layers(), space.error_of_codes(1.0));
         let products = self.gains.products(lists.signs(), numbers);
-        for (&number, &(agreement, is_match), product, [of_group, of_centroid]) in
-            izip!(numbers, verdicts, products, self.centroids(shard, entries))
+        for (&number, &entry, &(agreement, is_match), product, [of_group, of_centroid]) in
+            izip!(numbers, entries, verdicts, products, self.centroids(shard, entries))
         {
             let mark = lists.mark(lists.tier_of(number), number, agreement);
-            let first: First = end_of(firsts.rows.get(mark.entry));
-            let second: Second = end_of(seconds.rows.get(mark.entry));
+            let first: First = end_of(firsts.rows.get(entry));
+            let second: Second = end_of(seconds.rows.get(entry));
             let Some(segment) = member.indexes[second.segment as usize] else { continue };
             let score = self.gains.score(&mark, product, of_centroid);
             let errors =

@@ -2,11 +2,11 @@
 
 use lakepin_nearest::{Census, PROBED_POWER, Tier, TierReach};
 
-use crate::marks::MarkLists;
+use crate::marks::ShardMarks;
 use crate::stripe::Stripe;
 
 impl Stripe<'_> {
-    pub(crate) fn lists(&self) -> impl Iterator<Item = &MarkLists> {
+    pub(crate) fn lists(&self) -> impl Iterator<Item = &ShardMarks> {
         self.members.iter().filter_map(|member| member.shard.marks())
     }
 
@@ -17,7 +17,7 @@ impl Stripe<'_> {
             marks: Tier::ALL.map(|tier| lists.count(tier).into()),
             recurring: Tier::ALL.map(|it| lists.recurrence(it) * lists.count(it) as f32),
             inward: lists.inward.into(),
-            bytes: lists.bytes() as u64,
+            bytes: lists.bytes as u64,
             long,
         });
         of_shards.sum()
@@ -31,7 +31,7 @@ impl Stripe<'_> {
 
 /// The reach into a `tier` of some `lists`, of which the stripe's `largest` shard has so many marks. A smaller
 /// shard's keys have fewer bits, so it takes a greater share to give its marks the same chance.
-pub(crate) fn reach(lists: &MarkLists, tier: Tier, largest: u32) -> TierReach {
+pub(crate) fn reach(lists: &ShardMarks, tier: Tier, largest: u32) -> TierReach {
     let smaller = largest as f32 / lists.count(tier).max(1) as f32;
     TierReach::new(lists.key_bits(tier), smaller.powf(PROBED_POWER))
 }

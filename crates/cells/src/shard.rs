@@ -7,6 +7,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use itertools::Itertools;
 use lakepin_blocks::{Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result, from_bytes};
 use lakepin_segment::Dictionary;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::arrays;
 use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
-use crate::marks::{MarkLists, StoredLists};
+use crate::marks::{self, MarkLists, ShardMarks, StoredLists};
 use crate::outliers::Outliers;
 use crate::ranks::last_places;
 use crate::set_store::SetStore;
@@ -68,7 +69,7 @@ pub struct Shard {
     /// The first entry of each of its groups, and then the end.
     pub(crate) starts: Vec<u32>,
     layers: [Vec<u8>; 2],
-    marks: Option<MarkLists>,
+    marks: Option<ShardMarks>,
     pub(crate) outliers: Outliers,
     /// The entries of each segment.
     by_segment: OnceLock<Vec<Vec<u32>>>,
@@ -110,11 +111,22 @@ impl Shard {
             ([0].into_iter().chain(ends).collect(), vec![0; entries.div_ceil(64)]);
         StoredSet::parse(&header.outliers)?.0.add_to(&mut outliers);
         let outliers = Outliers::new(&outliers, &starts, first.rows);
+        let marks = marks.zip(header.marks.as_ref());
+        let marks = marks.map(|(lists, stored)| ShardMarks::new(lists, stored, count));
         let (by_segment, wide) = Default::default();
         let shard =
             Self { id: object.id, header, starts, layers, marks, outliers, by_segment, wide };
         let is_named = |entry| (shard.cell_of(entry).0 as usize) < shard.segments().len();
         (0..shard.entries()).all(is_named).then_some(shard).ok_or_else(contradiction)
+    }
+
+    /// Moves the marks of a stripe's `shards` together, level by level, which makes probes faster and changes no
+    /// answer. It takes up to `spare_bytes` more memory meanwhile. Returns how many shards' marks it moved,
+    /// which it does only once.
+    pub fn join_marks<'a>(shards: impl IntoIterator<Item = &'a Self>, spare_bytes: usize) -> usize {
+        // Joined marks are freed together, and so are the shards of a level.
+        let marked = shards.into_iter().filter_map(|it| Some((it.segments(), it.marks()?)));
+        marked.into_group_map().values().map(|level| marks::join(level, spare_bytes)).sum()
     }
 
     /// The blocks of its codes and marks, which no search reads now that it is open.
@@ -139,7 +151,7 @@ impl Shard {
     }
 
     /// The marks of its entries, unless some of those were entered without any.
-    pub(crate) fn marks(&self) -> Option<&MarkLists> {
+    pub(crate) fn marks(&self) -> Option<&ShardMarks> {
         self.marks.as_ref()
     }
 

@@ -185,7 +185,8 @@ impl IncomingEntries {
             |(group, entry)| segments[shard.cell_of(entry).0 as usize].map_or(LEFT_OUT, |_| group);
         let sets = shard.sets().all(reads)?;
         let stored = shard.marks().zip(shard.header.marks.as_ref());
-        let marks = stored.map(|(lists, stored)| Unfiled::of_lists(reads, shard.id, lists, stored));
+        let marks =
+            stored.map(|(own, stored)| Unfiled::of_lists(reads, shard.id, &own.place().0, stored));
         Ok(Self {
             marks: marks.transpose()?.map(|marks| vec![marks]),
             groups: groups.map(kept).collect(),

@@ -66,6 +66,11 @@ struct Fixture {
 
 impl Fixture {
     fn new(rng: &mut Rng, metric: Metric, dimensions: usize) -> Self {
+        Self::with_shards(rng, metric, dimensions, 2)
+    }
+
+    /// Each stripe has so many `shards`.
+    fn with_shards(rng: &mut Rng, metric: Metric, dimensions: usize, shards: u32) -> Self {
         let (reads, mut trainer) = (Reads::of_objects([]), Trainer::new(0, metric, dimensions));
         let segments = (0..SEGMENTS).map(|_| build(rng, metric, dimensions, &reads)).collect_vec();
         for Built { object, part, .. } in &segments[..2] {
@@ -84,7 +89,7 @@ impl Fixture {
         let kept = |shard| {
             IncomingEntries::of_shard(&reads, shard, |id| id != segments[0].object).unwrap()
         };
-        let merged = write(levels.map(kept).collect(), 2);
+        let merged = write(levels.map(kept).collect(), shards);
         let shards = merged.map(|object| Shard::open(&reads, object).unwrap()).collect_vec();
         let asked = &segments[..SEGMENTS - 1];
         let index_of = |id: &ObjectId| Some(asked.iter().position(|it| it.object == *id)? as u32);
@@ -93,10 +98,12 @@ impl Fixture {
     }
 
     fn stripes(&self) -> impl Iterator<Item = Stripe<'_>> {
-        (0..).zip(self.shards.chunks(2)).map(|(number, shards)| {
-            let members = shards.iter().map(|shard| Member::new(shard, &self.indexes));
-            Stripe { tree: &self.tree, number, members: members.collect() }
-        })
+        (0..).zip(self.shards.chunks(self.shards.len() / STRIPES as usize)).map(
+            |(number, shards)| {
+                let members = shards.iter().map(|shard| Member::new(shard, &self.indexes));
+                Stripe { tree: &self.tree, number, members: members.collect() }
+            },
+        )
     }
 
     fn request(&self, values: &[f32]) -> Request {
@@ -260,4 +267,40 @@ fn in_few_dimensions_chance_makes_few_candidates() {
     let direction = fixture.direction(CellId { segment: 1, cell: 0 }, MarkedPiece::Stretch(0));
     assert!(direction.cosine(&direction) > 0.99);
     assert!(fixture.probe(&fixture.request(&rows[0].0), &direction).len() < 10);
+}
+
+#[test]
+fn joining_marks_changes_nothing_that_a_probe_says() {
+    for (dimensions, spare_bytes) in [(64, usize::MAX), (128, 30_000), (256, usize::MAX)] {
+        let fixture = Fixture::with_shards(&mut Rng::with_seed(4), Metric::L2, dimensions, 8);
+        let (rows, unasked) = (&fixture.segments[1].rows, vec![None; fixture.indexes.len()]);
+        let probe = |seed: u64| {
+            let rng = &mut Rng::with_seed(seed);
+            let request = fixture.request(&rng.choice(rows).unwrap().0);
+            let probes = [MarkProbe {
+                direction: fixture.bearings(&request.rotated(), None).from_cell.direction,
+                shares: std::array::from_fn(|_| rng.choice([0.0, 0.05, 0.4, 0.9, 1.0]).unwrap()),
+                least_agreement: 1.0,
+                echo: 2.0,
+                most: rng.choice([10, 10_000]).unwrap(),
+                margin: 1.0,
+            }];
+            let mut stripe = fixture.stripes().nth(rng.usize(..STRIPES as usize)).unwrap();
+            if rng.u8(..4) == 0 {
+                stripe.members.swap_remove(rng.usize(..8));
+                stripe.members[rng.usize(..7)].indexes = &unasked;
+            }
+            let some = |&Member { shard, .. }: &Member| {
+                Matches::new(shard, &RowSet::from_sorted((0..shard.entries()).step_by(2)), 1.0)
+            };
+            let matches = stripe.members.iter().map(some).collect_vec();
+            (stripe.probe(&request, &matches, &probes).unwrap().remove(0), stripe.census())
+        };
+        let alone = (0..100).map(probe).collect_vec();
+        assert!(alone.iter().map(|it| it.0.sightings.len()).sum::<usize>() > 2_000);
+        let join = |shards| Shard::join_marks(shards, spare_bytes);
+        assert!(fixture.shards.chunks(8).map(join).sum::<usize>() >= 8, "{dimensions}");
+        assert!(fixture.shards.chunks(8).all(|shards| join(shards) == 0));
+        assert!((0..100).map(probe).eq(alone));
+    }
 }

@@ -77,6 +77,9 @@ impl Directory {
         let tree = Tree::open(&index.reads(), objects[0])?;
         let open = |object: &ObjectRef| Shard::open(&index.reads(), *object);
         let shards = objects[1..].par_iter().map(open).collect::<Result<Vec<_>>>()?;
+        for stripe in shards.chunks(shape.shards as usize) {
+            Shard::join_marks(stripe, usize::MAX);
+        }
         let index_of = |id: &ObjectId| {
             Some(index.segments.iter().position(|it| it.segment.id() == *id)? as u32)
         };

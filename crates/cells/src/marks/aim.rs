@@ -17,7 +17,7 @@ const COUNTED_FROM: f32 = 0.6;
 /// A mark that only just agrees enough passes the count unless that errs by so many of its deviations.
 const COUNT_MARGIN: f32 = 2.5;
 
-/// The number and the agreement of each of some marks of one shard.
+/// The number and the agreement of each of some marks.
 pub type Agreeing = Vec<(u32, f32)>;
 
 /// A vector at one byte a value, for products with signs.

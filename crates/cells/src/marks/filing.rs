@@ -101,6 +101,7 @@ pub fn file(
     homes: &[Home],
     out: &mut ObjectWriter,
 ) -> StoredLists {
+    let inward = marks.iter().filter(|mark| mark.record().tail.is_inward()).count() as u32;
     let (lists, winners) = sorted(marking.axes(), marks);
     out.reserve(lists.bytes() + size_of_val(&winners[..]) + lists.bytes() / 1024);
     let mut write = |bytes: &[u8]| arrays::write(bytes, out);
@@ -108,7 +109,7 @@ pub fn file(
         axes: lists.axes,
         shapes: lists.shapes,
         recurrences: Tier::ALL.map(|tier| recurrence(&lists, tier, (marking, stripe), homes)),
-        inward: lists.inward,
+        inward,
         starts: write(&lists.starts.iter().flat_map(|start| start.to_le_bytes()).collect_vec()),
         signs: write(&lists.signs().bytes[..winners.len() * lists.axes / 8]),
         tails: write(&lists.tails),
@@ -144,12 +145,8 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (MarkLists, Vec<Winners>) {
         tails[place * tail_bytes..][..tail_bytes].copy_from_slice(bytemuck::bytes_of(&tail));
         winners[place] = record.winners;
     }
-    let inward = marks.iter().filter(|mark| mark.record().tail.is_inward()).count() as u32;
     let bounds = bounds_of(shapes, &starts);
-    (
-        MarkLists { axes, shapes, recurrences: [0.0; TIERS], inward, starts, bounds, signs, tails },
-        winners,
-    )
+    (MarkLists { axes, shapes, first_entries: vec![0], starts, bounds, signs, tails }, winners)
 }
 
 /// Probes a `tier` with the signs of some of its own marks.

@@ -39,7 +39,7 @@ vectorised! {
 }
 
 /// Which parts the keys of a tier have.
-#[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct KeyShape(u8);
 
 impl KeyShape {

@@ -13,8 +13,10 @@ use crate::lanes::{LANES, each};
 
 /// The run is cut into so many parts, which are read in turn. The memory serves several lists sooner than one.
 const STREAMS: usize = 8;
-/// A line is asked of the memory so many lines of its part before it is read.
-const LINES_AHEAD: usize = 10;
+/// So many lines are tested together, since they can share the sums across a register.
+const TOGETHER: usize = 4;
+/// Lines are asked of the memory so many turns of their part before they are read.
+const TURNS_AHEAD: usize = 3;
 /// The numbers of a list's lines are written so many at a time, which is mostly all at once.
 const LINES_AT_ONCE: usize = LANES;
 
@@ -76,31 +78,39 @@ impl LineCourse {
             words[first] = u8::MAX << (before % marks_a_line * WORDS as u32);
             words[end.wrapping_sub(1)] &= u8::MAX >> (behind % marks_a_line * WORDS as u32);
         }
-        self.count = count;
+        // The last few lines are filled up with one that has no word in a list.
+        self.count = count.next_multiple_of(TOGETHER);
+        self.lines[count..self.count].fill(0);
         self.words.resize(count.next_multiple_of(64), 0);
     }
 
-    /// How many marks pass, given a function that sets a bit for the first word of each such mark of a line.
+    /// How many marks pass, given a function that sets a bit for the first word of each such mark of some lines.
     #[inline(always)]
     fn run<const WORDS: usize>(
         &mut self,
         lines: &[SignLine],
-        passing: impl Fn(&SignLine) -> u8,
+        passing: impl Fn([&SignLine; TOGETHER]) -> u32,
     ) -> usize {
         let picks = &self.lines[..self.count];
-        let (length, words) = (picks.len().div_ceil(STREAMS), &mut self.words[..picks.len()]);
+        let turns = picks.as_chunks::<TOGETHER>().0;
+        let words = &mut self.words.as_chunks_mut::<TOGETHER>().0[..turns.len()];
+        let length = turns.len().div_ceil(STREAMS);
         let ask = |place: usize| {
-            picks.get(place).inspect(|it| ask_for(lines.as_ptr().wrapping_add(**it as usize)));
+            if let Some(some) = turns.get(place) {
+                some.iter().for_each(|line| ask_for(lines.as_ptr().wrapping_add(*line as usize)));
+            }
         };
-        for step in 0..LINES_AHEAD.min(length) {
+        for step in 0..TURNS_AHEAD.min(length) {
             (0..STREAMS).for_each(|stream| ask(stream * length + step));
         }
         // A store to a place that depends on a line would hold up the reads after it. So this loop has none.
         for step in 0..length {
             let mut place = step;
-            while place < picks.len() {
-                ask(place.wrapping_add(LINES_AHEAD));
-                words[place] &= passing(&lines[picks[place] as usize]);
+            while place < turns.len() {
+                ask(place.wrapping_add(TURNS_AHEAD));
+                let [a, b, c, d] = turns[place].map(|line| line as usize);
+                let firsts = passing([&lines[a], &lines[b], &lines[c], &lines[d]]);
+                words[place] = (u32::from_le_bytes(words[place]) & firsts).to_le_bytes();
                 place = place.wrapping_add(length);
             }
         }
@@ -173,7 +183,7 @@ fn word_by_word<const WORDS: usize>(
     course: &mut LineCourse,
 ) -> usize {
     let (signs, counted) = (&test.signs.0[..WORDS], &test.counted.0[..WORDS]);
-    course.run::<WORDS>(lines, |line| {
+    let passing = |line: &SignLine| {
         let mut firsts = 0;
         for mark in line.0.as_chunks::<WORDS>().0.iter().rev() {
             let mut differences = 0;
@@ -183,7 +193,8 @@ fn word_by_word<const WORDS: usize>(
             firsts = firsts << WORDS | u8::from(differences <= test.most);
         }
         firsts
-    })
+    };
+    course.run::<WORDS>(lines, |lines| u32::from_le_bytes(lines.map(passing)))
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -200,7 +211,7 @@ fn with_avx2<const WORDS: usize>(
     let [[signs, _], [counted, _]]: [[__m256i; 2]; 2] = cast([test.signs, test.counted]);
     // Each half of a byte looks up how many of its counted signs differ.
     let ones = cast(std::array::from_fn::<u8, 32, _>(|half| (half % 16).count_ones() as u8));
-    let (of_halves, most) = (_mm256_set1_epi8(15), _mm256_set1_epi32(test.most as i32));
+    let (of_halves, most) = (_mm256_set1_epi8(15), test.most.min(64 * WORDS as u32));
     let of_low = _mm256_and_si256(counted, of_halves);
     let of_high = _mm256_and_si256(_mm256_srli_epi16::<4>(counted), of_halves);
     let counts = |words| {
@@ -210,18 +221,28 @@ fn with_avx2<const WORDS: usize>(
             _mm256_shuffle_epi8(ones, _mm256_and_si256(_mm256_srli_epi16::<4>(bits), of_high));
         _mm256_sad_epu8(_mm256_add_epi8(low, high), _mm256_setzero_si256())
     };
-    course.run::<WORDS>(lines, |line| {
+    let of_line = |line: &SignLine| {
         let [first, last]: [__m256i; 2] = cast(*line);
-        let mut counts = _mm256_or_si256(counts(first), _mm256_slli_epi64::<32>(counts(last)));
-        if WORDS > 1 {
-            counts = _mm256_add_epi32(counts, _mm256_shuffle_epi32::<0b01_00_11_10>(counts));
-        }
-        if WORDS > 2 {
-            counts = _mm256_add_epi32(counts, _mm256_permute4x64_epi64::<0b01_00_11_10>(counts));
-        }
-        let by_word = _mm256_permutevar8x32_epi32(counts, cast([0, 2, 4, 6, 1, 3, 5, 7]));
-        let failing = _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpgt_epi32(by_word, most)));
-        !failing as u8 & (u8::MAX / ((1 << WORDS) - 1))
+        _mm256_packus_epi16(counts(first), counts(last))
+    };
+    let in_order = cast([[0u8, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15]; 2]);
+    course.run::<WORDS>(lines, |[a, b, c, d]| {
+        // Each word's count becomes a byte, and those are put back into the order of the words.
+        let halves = [
+            _mm256_packus_epi16(of_line(a), of_line(b)),
+            _mm256_packus_epi16(of_line(c), of_line(d)),
+        ];
+        let packed = _mm256_packus_epi16(halves[0], halves[1]);
+        let counts =
+            _mm256_shuffle_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(packed), in_order);
+        let pairs = _mm256_maddubs_epi16(counts, _mm256_set1_epi8(1));
+        let fours = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+        let failing = match WORDS {
+            1 => _mm256_cmpgt_epi8(counts, _mm256_set1_epi8(most as i8)),
+            2 => _mm256_cmpgt_epi16(pairs, _mm256_set1_epi16(most as i16)),
+            _ => _mm256_cmpgt_epi32(fours, _mm256_set1_epi32(most as i32)),
+        };
+        !_mm256_movemask_epi8(failing) as u32 & (u32::MAX / ((1 << WORDS) - 1))
     })
 }
 
@@ -238,7 +259,7 @@ fn with_avx512<const WORDS: usize>(
 
     let (signs, counted) = (cast(test.signs), cast(test.counted));
     let most = _mm512_set1_epi64(test.most.into());
-    course.run::<WORDS>(lines, |line| {
+    let passing = |line: &SignLine| {
         let differences = _mm512_and_si512(_mm512_xor_si512(cast(*line), signs), counted);
         let mut counts = _mm512_popcnt_epi64(differences);
         if WORDS > 1 {
@@ -248,6 +269,9 @@ fn with_avx512<const WORDS: usize>(
             counts = _mm512_add_epi64(counts, _mm512_permutex_epi64::<0b01_00_11_10>(counts));
         }
         _mm512_mask_cmple_epi64_mask(u8::MAX / ((1 << WORDS) - 1), counts, most)
+    };
+    course.run::<WORDS>(lines, |[a, b, c, d]| {
+        u32::from_le_bytes([passing(a), passing(b), passing(c), passing(d)])
     })
 }
 
@@ -266,9 +290,10 @@ mod tests {
         let lines = (0..500).map(|_| line(8)).collect_vec();
         let list = |_| Some(rng.u32(..900)).map(|start| start..start + rng.u32(..100));
         let (lists, course) = ((0..30).filter_map(list).collect_vec(), &mut LineCourse::default());
-        let counts = (0..32 * WORDS as u32).map(|most| {
+        let counts = (0..32 * WORDS as u32).chain([64 * WORDS as u32, 300]).map(|most| {
             let test = Test { most, ..test };
             let passing = test.passing((64 * WORDS, &lines), &lists, course).to_vec();
+            course.lay::<WORDS>(&lists);
             let count = word_by_word::<WORDS>(&test, &lines, course);
             assert_eq!(passing, course.passed[..count]);
             #[cfg(target_arch = "x86_64")]

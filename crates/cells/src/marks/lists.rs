@@ -1,6 +1,6 @@
-//! A shard's marks, as they are stored and mounted, and the probe that reads them.
+//! Marks, as they are stored and mounted, and the probe that reads them.
 //!
-//! They lie in the order of their tiers and keys. Their signs are kept apart from the rest, since a probe
+//! They lie in the order of their tiers, keys and shards. Their signs are kept apart from the rest, since a probe
 //! reads nothing else of nearly all.
 
 use std::ops::Range;
@@ -40,14 +40,13 @@ impl StoredLists {
     }
 }
 
-/// The marks of one shard.
+/// The marks of one shard, or of several that are [joined](super::joining).
 pub struct MarkLists {
     pub(super) axes: usize,
     pub(super) shapes: [KeyShape; TIERS],
-    pub(super) recurrences: [f32; TIERS],
-    /// How many [are inward](Tail::is_inward).
-    pub(crate) inward: u32,
-    /// The first mark of each list of each tier, and then the end.
+    /// The marks number the entries of all shards together. Each shard's start here.
+    pub(super) first_entries: Vec<u32>,
+    /// The first mark of each shard in each list of each tier, and then the end.
     pub(super) starts: Vec<u32>,
     /// Those of them at which each tier starts, and then the end.
     pub(super) bounds: [u32; TIERS + 1],
@@ -55,18 +54,30 @@ pub struct MarkLists {
     pub(super) tails: Vec<u8>,
 }
 
+/// A mark that agrees with a probe, and the entry that it is of.
+#[derive(Clone, Copy)]
+pub struct EntryMark {
+    pub number: u32,
+    pub entry: u32,
+    pub agreement: f32,
+}
+
 pub(super) fn contradiction(object: ObjectId) -> Error {
     Error::Corrupt(format!("the marks of the shard {object} contradict themselves"))
 }
 
 pub(super) fn bounds_of(shapes: [KeyShape; TIERS], starts: &[u32]) -> [u32; TIERS + 1] {
-    std::array::from_fn(|tier| starts[shapes[..tier].iter().map(|it| it.lists()).sum::<usize>()])
+    std::array::from_fn(|tier| starts[lists_in(&shapes[..tier])])
+}
+
+pub(super) fn lists_in(shapes: &[KeyShape]) -> usize {
+    shapes.iter().map(|shape| shape.lists()).sum()
 }
 
 impl MarkLists {
     /// Reads them in one wave.
     pub(crate) fn open(reads: &Reads, object: ObjectId, stored: &StoredLists) -> Result<Self> {
-        let &StoredLists { axes, shapes, recurrences, inward, .. } = stored;
+        let &StoredLists { axes, shapes, .. } = stored;
         let arrays = [&stored.starts, &stored.signs, &stored.tails];
         let arrays = all(arrays.map(|blocks| arrays::read(reads, object, blocks)))?;
         let [starts, tails] = [0, 2].map(|array| arrays[array].concat());
@@ -78,13 +89,13 @@ impl MarkLists {
         let marks = starts.last().map_or(0, |end| *end as usize);
         let is_valid = [64, 128, 256].contains(&axes)
             && shapes.iter().all(|shape| shape.is_valid())
-            && starts.len() == 1 + shapes.iter().map(|shape| shape.lists()).sum::<usize>()
+            && starts.len() == 1 + lists_in(&shapes)
             && starts[0] == 0
             && starts.is_sorted()
             && [sign_bytes, tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
         let bounds =
             is_valid.then(|| bounds_of(shapes, &starts)).ok_or_else(|| contradiction(object))?;
-        Ok(Self { axes, shapes, recurrences, inward, starts, bounds, signs, tails })
+        Ok(Self { axes, shapes, first_entries: vec![0], starts, bounds, signs, tails })
     }
 
     /// Whether each is of one of so many `entries`.
@@ -92,19 +103,9 @@ impl MarkLists {
         self.tails().iter().all(|tail| tail.entry() < entries)
     }
 
-    /// How many marks a tier has.
-    pub fn count(&self, tier: Tier) -> u32 {
-        self.marks_of(tier).len() as u32
-    }
-
-    /// The bits of each part of a tier's keys. A part names one of half as many axes as it has values.
-    pub fn key_bits(&self, tier: Tier) -> impl Iterator<Item = u32> + use<> {
-        self.shapes[tier as usize].bits()
-    }
-
-    /// The share of a tier's marks that another of them, in another group and episode, is like beyond all chance.
-    pub fn recurrence(&self, tier: Tier) -> f32 {
-        self.recurrences[tier as usize]
+    /// How many shards share them.
+    pub(crate) fn shards(&self) -> usize {
+        self.first_entries.len()
     }
 
     /// The memory that they take.
@@ -112,47 +113,64 @@ impl MarkLists {
         size_of_val(&self.starts[..]) + size_of_val(&self.signs[..]) + self.tails.len()
     }
 
-    /// Ranks each tier's lists for an aim, and reads its share of the best. The marks that have the
+    /// Ranks each tier's lists for an aim, and reads each shard's `shares` of the best. The marks that have the
     /// `least` agreement are added to `found`, but for about one in 200 of those that only just have it. Returns
     /// how many marks and lists it read.
+    ///
+    /// Which marks of a shard are found, and in what order, does not depend on the other shards.
     pub(crate) fn sift(
         &self,
         StripeProbe { keys, sieve }: &mut StripeProbe,
-        shares: [f32; TIERS],
+        shares: &[[f32; TIERS]],
         least: f32,
         found: &mut Agreeing,
     ) -> [u64; 2] {
-        let (mut waiting, mut marks_read, mut lists_read) =
-            (Vec::with_capacity(LISTS_AT_ONCE), 0, 0);
         if sieve.axes() != self.axes {
             return [0, 0];
         }
-        let mut sift = |lists: &mut Vec<Range<u32>>| {
-            marks_read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
-            sieve.sift(&self.signs, lists, least, found);
-            lists.clear();
+        let (shards, mut waiting) = (self.shards(), Vec::with_capacity(2 * LISTS_AT_ONCE));
+        let (at_once, mut marks_read, mut lists_read) = (LISTS_AT_ONCE.div_ceil(shards), 0, 0);
+        let mut sift_from = |count: usize, lists: &mut Vec<Range<u32>>| {
+            if lists.len() >= count {
+                marks_read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
+                sieve.sift(&self.signs, lists, least, found);
+                lists.clear();
+            }
         };
-        for (tier, share) in Tier::ALL.into_iter().zip(shares) {
+        for tier in Tier::ALL {
             let (shape, starts) = (self.shapes[tier as usize], self.starts_of(tier));
-            let count = ((share * shape.lists() as f32).ceil() as usize).min(shape.lists());
-            lists_read += count as u64;
-            if count == shape.lists() {
-                for first in (0..count).step_by(LISTS_AT_ONCE) {
-                    waiting.push(starts[first]..starts[count.min(first + LISTS_AT_ONCE)]);
-                    sift(&mut waiting);
+            let (all, span) = (shape.lists(), |at: usize, end: usize| starts[at]..starts[end]);
+            let count = |own: &[f32; TIERS]| (own[tier as usize] * all as f32).ceil() as usize;
+            let mut counts = shares.iter().map(|own| count(own).min(all)).collect_vec();
+            lists_read += counts.iter().sum::<usize>() as u64;
+            if counts.iter().all(|count| *count == all) {
+                for first in (0..all * shards).step_by(LISTS_AT_ONCE) {
+                    waiting.push(span(first, (all * shards).min(first + LISTS_AT_ONCE)));
+                    sift_from(1, &mut waiting);
                 }
                 continue;
             }
-            for keys in keys.first(shape, count).chunks(LISTS_AT_ONCE) {
-                waiting.extend(
-                    keys.iter().map(|key| starts[*key as usize]..starts[*key as usize + 1]),
-                );
-                if waiting.len() >= LISTS_AT_ONCE {
-                    sift(&mut waiting);
+            for (shard, count) in counts.iter_mut().enumerate().filter(|it| *it.1 == all) {
+                for at in (shard..all * shards).step_by(shards) {
+                    waiting.push(span(at, at + 1));
+                    sift_from(LISTS_AT_ONCE, &mut waiting);
                 }
+                *count = 0;
+            }
+            let (fewest, most) = counts.iter().copied().minmax().into_option().unwrap_or_default();
+            let (of_all, of_some) = keys.first(shape, most).split_at(fewest);
+            for keys in of_all.chunks(at_once) {
+                let firsts = keys.iter().map(|key| *key as usize * shards);
+                waiting.extend(firsts.map(|first| span(first, first + shards)));
+                sift_from(at_once, &mut waiting);
+            }
+            for (rank, first) in (fewest..).zip(of_some.iter().map(|key| *key as usize * shards)) {
+                let readers = counts.iter().positions(|count| rank < *count);
+                waiting.extend(readers.map(|shard| span(first + shard, first + shard + 1)));
+                sift_from(LISTS_AT_ONCE, &mut waiting);
             }
         }
-        sift(&mut waiting);
+        sift_from(1, &mut waiting);
         [marks_read, lists_read]
     }
 
@@ -167,14 +185,25 @@ impl MarkLists {
     ) -> [u64; 2] {
         let (shares, mut agreeing) =
             (Tier::ALL.map(|it| if it == tier { share } else { 0.0 }), Vec::new());
-        let read = self.sift(aim, shares, least, &mut agreeing);
+        let read = self.sift(aim, &vec![shares; self.shards()], least, &mut agreeing);
         found.extend(agreeing.into_iter().map(|(number, it)| self.mark(tier, number, it)));
         read
     }
 
-    /// The entry of the mark of this `number`.
-    pub(crate) fn entry_of(&self, number: u32) -> u32 {
-        self.tails()[number as usize].entry()
+    /// Sorts out some marks by their shards, each with its shard's number for its entry.
+    pub(crate) fn by_shard(&self, marks: &Agreeing) -> Vec<Vec<EntryMark>> {
+        let (tails, mut all) = (self.tails(), vec![Vec::new(); self.shards()]);
+        // In a loop of its own, the waits for the memory overlap.
+        let entries = marks.iter().map(|(number, _)| tails[*number as usize].entry()).collect_vec();
+        for (&(number, agreement), entry) in marks.iter().zip(entries) {
+            let shard = self.first_entries[1..].iter().filter(|first| **first <= entry).count();
+            all[shard].push(EntryMark {
+                number,
+                entry: entry - self.first_entries[shard],
+                agreement,
+            });
+        }
+        all
     }
 
     pub(crate) fn tier_of(&self, number: u32) -> Tier {
@@ -198,7 +227,7 @@ impl MarkLists {
     }
 
     fn starts_of(&self, tier: Tier) -> &[u32] {
-        let first: usize = self.shapes[..tier as usize].iter().map(|shape| shape.lists()).sum();
-        &self.starts[first..=first + self.shapes[tier as usize].lists()]
+        let [first, end] = [0, 1].map(|more| lists_in(&self.shapes[..tier as usize + more]));
+        &self.starts[first * self.shards()..=end * self.shards()]
     }
 }

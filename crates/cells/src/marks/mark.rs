@@ -68,7 +68,7 @@ impl Tail {
 /// A mark that agrees with a probe.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct AgreeingMark {
-    /// The entry of its cell in the shard.
+    /// The entry of its cell, as its lists number those.
     pub entry: u32,
     /// What of that cell it records.
     pub piece: MarkedPiece,

@@ -10,6 +10,7 @@
 mod aim;
 mod filing;
 mod gains;
+mod joining;
 mod keys;
 mod lines;
 mod lists;
@@ -21,12 +22,13 @@ mod sample;
 mod tests;
 mod whitening;
 
-pub(crate) use aim::Agreeing;
+pub(crate) use aim::StripeProbe;
 pub use filing::Unfiled;
 pub(crate) use filing::{Home, Loose, file};
 pub use gains::Gains;
+pub(crate) use joining::{ShardMarks, join};
 pub use lists::MarkLists;
-pub(crate) use lists::StoredLists;
+pub(crate) use lists::{EntryMark, StoredLists};
 pub(crate) use marker::MarkMaker;
 pub use marking::Marking;
 pub(crate) use sample::Outlines;

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectWriter, Reads};
-use lakepin_nearest::Tier;
+use lakepin_nearest::{TIERS, Tier};
 use lakepin_segment::vector::kernels::{FlatRows, dot};
 use lakepin_segment::vector::{CellOutline, MarkedPiece, Stretch};
 
@@ -25,6 +25,7 @@ struct Fixture {
     space: Space,
     marking: Marking,
     lists: MarkLists,
+    recurrences: [f32; TIERS],
     outline: Box<dyn Fn(u32) -> CellOutline>,
 }
 
@@ -72,11 +73,11 @@ impl Fixture {
             let (object, bytes) = out.finish(&());
             let reads = Reads::of_objects([(object.id, bytes)]);
             let lists = MarkLists::open(&reads, object.id, &stored).unwrap();
-            (Unfiled::of_lists(&reads, object.id, &lists, &stored).unwrap(), lists)
+            (Unfiled::of_lists(&reads, object.id, &lists, &stored).unwrap(), lists, stored)
         };
-        let lists = store(store(marker.finish()).0).1;
+        let (_, lists, StoredLists { recurrences, .. }) = store(store(marker.finish()).0);
         assert!(marking.fits(width) && lists.are_among(ENTRIES) && !lists.are_among(ENTRIES - 1));
-        Self { space, marking, lists, outline: Box::new(outline) }
+        Self { space, marking, lists, recurrences, outline: Box::new(outline) }
     }
 
     fn whitened(&self, residual: &[f32]) -> Vec<f32> {
@@ -149,8 +150,8 @@ fn the_best_lists_hold_most_marks_of_a_thing_and_things_recur() {
         }
         let [best, all] = found.map(|found| found.len());
         assert!(all > 20 * 90 && best * 10 > all * 6, "{width}: {best} of {all}");
-        assert!(fixture.lists.recurrence(Tier::Bulk) > 0.9);
-        assert!(Fixture::new(width, false, 1.0, u64::MAX).lists.recurrence(Tier::Bulk) < 0.02);
+        assert!(fixture.recurrences[Tier::Bulk as usize] > 0.9);
+        assert!(Fixture::new(width, false, 1.0, u64::MAX).recurrences[Tier::Bulk as usize] < 0.02);
     }
 }
 

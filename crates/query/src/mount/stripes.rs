@@ -25,6 +25,8 @@ const COPIES: u32 = 16;
 const COPIES_A_STRIPE: u32 = 4;
 /// A stripe's shards are read side by side, up to about this size together.
 const MOUNTING_BYTES: u64 = 512 << 20;
+/// Then their marks are joined, up to this size together. A node holds that much twice for about a second.
+const JOINED_MARK_BYTES: usize = 1 << 30;
 
 /// One copy of a stripe.
 #[derive(Clone)]
@@ -80,7 +82,7 @@ impl MountedStripe {
         let open = async || {
             let mounts = copy.shards.iter().map(|it| mount_shard(objects, *it)).collect_vec();
             let at_once = shards_at_once(copy.shards.iter().copied());
-            let shards = stream::iter(mounts).buffered(at_once).try_collect();
+            let shards = stream::iter(mounts).buffered(at_once).try_collect::<Vec<_>>();
             let open_all = |all: &Vec<ObjectRef>| {
                 try_join_all(
                     all.iter().map(|it| objects.open(*it, ShardSupplement::open)).collect_vec(),
@@ -89,6 +91,7 @@ impl MountedStripe {
             let supplements = try_join_all(copy.supplements.iter().map(open_all).collect_vec());
             let (tree, shards, supplements) =
                 tokio::try_join!(objects.open(copy.tree, Tree::open), shards, supplements)?;
+            block_in_place(|| Shard::join_marks(shards.iter().map(Arc::as_ref), JOINED_MARK_BYTES));
             Ok(Self { tree, number: copy.number, shards, supplements })
         };
         objects.mounts.get_or_open(copy.mount_key(), open).await
