@@ -66,10 +66,10 @@ pub struct CatalogConfig {
     #[arg(value_delimiter = ',', value_parser = key_and_value)]
     pub properties: Vec<(String, String)>,
     /// The folder under which indexes are kept [default: _lakepin, beside each table's folder].
-    /// If the catalog takes no commits from lakepin, give every process the same
+    /// Unless lakepin may commit to the table, give every process the same
     #[arg(id = "index-location", long, env = "LAKEPIN_INDEX_LOCATION", value_name = "URI")]
     pub index_location: Option<String>,
-    /// Folders in which every table may have files, beside its own folder [default: none]
+    /// Folders in which every table may have files, beside those that its index accepts [default: none]
     #[arg(id = "allow-location", long, env = "LAKEPIN_ALLOW_LOCATION", value_name = "URI,…")]
     #[arg(value_delimiter = ',')]
     pub allowed_locations: Vec<String>,

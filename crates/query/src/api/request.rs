@@ -42,7 +42,7 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub now: Option<DateTime<Utc>>,
-    /// The columns of each hit. Default: all but vectors and binary columns.
+    /// The columns of each hit. Default: all but vectors, variants and binary columns.
     #[serde(
         default,
         deserialize_with = "fields::selected",

@@ -18,7 +18,7 @@ pub struct Args {
     table: TableName,
     /// Whether lakepin may commit to the table
     choice: Choice,
-    /// With `off`, remove lakepin's last tags too. Give this only while no expiry of the table is running
+    /// With `off`, also remove the two tags that would stay. Give this only while no expiry of the table is running
     #[arg(long)]
     remove_guard: bool,
     /// Choose although this catalog seems to be a clone

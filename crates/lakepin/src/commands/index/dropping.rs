@@ -23,7 +23,7 @@ pub struct Args {
     /// that it is none
     #[arg(long)]
     unwitnessed: bool,
-    /// Remove lakepin's last tag too. Give this only while no expiry of the table is running
+    /// Also remove the two tags that would stay. Give this only while no expiry of the table is running
     #[arg(long)]
     remove_guard: bool,
 }

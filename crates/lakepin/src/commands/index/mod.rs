@@ -70,10 +70,13 @@ pub enum IndexCommand {
     /// files which the table deletes. Otherwise commits can cost the table rows.
     ///
     /// `off` makes one last commit if the table has lakepin's properties or tags. Run it while no writer
-    /// with Iceberg before 1.4.3 has a statement open.
+    /// with Iceberg before 1.4.3 has a statement open. It leaves two tags that never age, and temporary
+    /// ones until an expiry removes them.
     Commits(commits::Args),
-    /// Remove an index with its tags and properties, and its files seven days later. The table's data
-    /// is untouched
+    /// Remove an index, and its files seven days later. The table's data is untouched
+    ///
+    /// If the table has lakepin's properties and tags, this removes the properties. It leaves two tags
+    /// that never age, and temporary ones until an expiry removes them.
     Drop(dropping::Args),
     /// List or remove the indexes whose table is gone
     Orphans(orphans::Args),

@@ -69,7 +69,7 @@ pub struct QueryArgs {
     /// What now() stands for in filters, such as 2027-01-04T10:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     now: Option<DateTime<Utc>>,
-    /// The columns of each hit [default: all but vectors and binary columns]
+    /// The columns of each hit [default: all but vectors, variants and binary columns]
     #[arg(long, value_name = "COL,…")]
     select: Option<Vec<ColumnList>>,
     /// The most hits, up to 10,000 [default: 10]
