@@ -26,3 +26,45 @@ They were written before the run.
 | The same without a zone | A fifth fail | |
 | The lowest recall of a kind | 0.96 | 0.95 |
 | Commit to searchable, p99 | 20 s | 10 s |
+
+## The run
+
+**It was given up during the first indexing, after 29 minutes and 349 core-hours. No question was answered but the first, and that with no.** Indexers ran a plain release build of 73471f8e.
+
+| Minute | What happened |
+|---|---|
+| 0 to 4 | The 289 machines started |
+| 4 to 9 | **Uploads collapsed on one store.** Each of 216 writers kept 32 uploads going in any order, so all came to wait for the slowest store. It had 14,400 connections and took 1.3 MB a second, while the others were idle |
+| 9 to 20 | The run began again by hand, with five uploads a writer and without the seven slowest stores. The 25 million files took 628 s, at a steady 25 MB a second for each store |
+| 21 to 28 | The first indexing read 14 to 24 MB a second from each store, and then 5 to 10. It built 1.1 billion rows, while 837 builds failed. The planner changed several times, when its store's host took 53 to 73% of that machine |
+| 28 | The rest would have taken about 45 minutes, and the budget had 54 for everything. The machines were given back |
+
+| Phase | Limit | Took | Where the time went |
+|---|---|---|---|
+| Writing 2.76 TB | About 380 s of all cores | 628 s. The writers took shares, and ended within a minute | Waiting for whichever store was slowest |
+| The first indexing | The same | A ninth in 340 s | The indexers' machines were 68 to 97% idle in five samples |
+
+Every task needs every store, so all run at the pace of the slowest. The hosts took 11% of the stores' time on average. But in its worst minute the median store lost 35%, and eight lost 60 to 70%.
+Such a store of one core gave under 5 MB a second, and most of its time went to the network's tunnel.
+
+### What it showed
+
+- **A window steers by the least of eight delays, so it cannot see one slow store among many.** That suits S3, whose keys are not tied to one machine, and not this stand-in. The sandbox's writers and scanners now finish their files in order, which leaves few of their requests at any one store.
+- **When every build of an indexer waits for that store, the indexer takes it for an outage.** All its builds then fail, and their work is lost. That is the rest of [H73](bugs/README.md), and it is not fixed.
+- The rehearsal on one machine had two equal stores, and so could show neither. The first attempt had recorded the first cause, and the window was wrongly believed to have removed it.
+
+Another attempt needs a store whose pace is not that of its worst machine: a real S3, or two copies of each key.
+
+## Four billion rows instead
+
+What is left of the budget cannot pay for ten billion rows. But no table over 1.5 billion rows has been searched by vectors, and from there on the tree is grown by many tasks.
+So the second to fourth questions go to 4 billion rows of 64 dimensions, in files of 50,000 rows. Those take the stores a 125th of the requests, and 72 stores have fewer bad hosts than 180.
+The index needs 54 query machines of 4 cores, by the manual's rule for disks. That is 340 cores for about 36 minutes, or 200 core-hours. It is also the first test of [H454's fix](bugs/H454-a-lost-zone-at-a-billion-rows.md).
+
+| What | Predicted before the run |
+|---|---|
+| Writing, the first indexing and the directory | 5, 6 and 6 minutes, with no help |
+| CPU ms a query with ingest | 110 |
+| 800 queries a second with ingest | Under 1% fail, with a p99 of 1 s |
+| The same without a zone | Under a tenth fail |
+| The lowest recall of a kind | 0.96 |
