@@ -4,7 +4,8 @@ import itertools
 import json
 import random
 import subprocess
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from decimal import Decimal
 
 import numpy as np
@@ -363,3 +364,37 @@ def test_both_clients_follow_each_match_once(lake, service, tmp_path):
     for more in ["--ref=main", "--allow-partial", "--format=parquet"]:
         refused = lake.lakepin("search", "since.followed", *flags[:-1], more, check=False)
         assert refused.returncode == 2 and "--follow" in refused.stderr
+
+
+def test_both_clients_follow_main_from_a_head_that_is_not_indexed_yet(lake, service):
+    """B502."""
+    table, url = small_table(lake, service, "since.busy"), service.urls[0]
+    flags = ["--since=main", "--since-key=frame_id", "--max-staleness-ms=600000", "--format=jsonl"]
+    query = {"since": {"ref": "main"}, "since_key": "frame_id", "max_staleness_ms": 600_000}
+
+    def have_both_been_answered():
+        clients = service.http.get(f"{url}/v1/queries").json()["clients"]
+        begun = [it["client"] for it in clients if it["queries"] - it["failed"] > 1]
+        return sum("follower" in name for name in begun) == 2
+
+    def first_in_python():
+        with lakepin.Client(url, client="python-follower") as client:
+            return next(client.table("since.busy").follow(**query)).to_list()[0]
+
+    service.indexers[0].kill()
+    service.indexers[0].wait()
+    writer.append(table, rows_of([40]))
+    follow = [LAKEPIN, "search", "since.busy", "--follow", f"--url={url}", "--client=follower"]
+    with (
+        ThreadPoolExecutor() as threads,
+        subprocess.Popen(follow + flags, stdout=subprocess.PIPE, env=lake.environment) as command,
+    ):
+        in_python = threads.submit(first_in_python)
+        try:
+            with ExitStack() as afterwards:
+                afterwards.callback(service.start_indexer, 0)
+                eventually(have_both_been_answered)
+            assert json.loads(command.stdout.readline())["row"]["frame_id"] == 40
+            assert in_python.result()["frame_id"] == 40
+        finally:
+            command.terminate()

@@ -354,6 +354,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B188](B188-aggregates-counted-patterns-three-times.md): An aggregate counted its patterns three times
 - [B211](B211-groups-by-two-lists-miss-the-deadline.md): Groups by two lists with many values missed the deadline
 - [B402](B402-since-denied-an-ancestor.md): `since` said that an ancestor was none
+- [B502](B502-following-main-of-a-busy-table.md): `--since main --follow` could not start on a busy table
 - [B403](B403-one-querys-snapshot-failed-a-batch.md): One query's second snapshot could fail a whole batch
 
 ## Repeats

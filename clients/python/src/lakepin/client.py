@@ -14,7 +14,7 @@ import pyarrow as pa
 from . import export, groups, mined, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
-from .bounds import Bounds, Read
+from .bounds import MAIN_BRANCH, Bounds, Read
 from .errors import BadRequest, Error, NotFound, TooLarge, Truncated, Unreachable
 from .examples import Queries, queries_in
 from .export import Export, FilePath
@@ -31,6 +31,8 @@ MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
 # Beside the snapshot, these decide the columns of a result.
 _COLUMN_ARGUMENTS = ["select", "join", "reading", "max_staleness_ms"]
+# These decide which snapshot is the newest that answers.
+_OF_THE_NEWEST = ["at_least", "max_staleness_ms", "deadline_ms"]
 # These say only how to give hits, and those ask for something else than hits.
 _OF_HITS = ["limit", "order_by", "sample", "select", "cursor"]
 _BESIDE_HITS = [*NO_COUNTS, "explain"]
@@ -138,6 +140,10 @@ class Table:
     def _follow(self, query: Query, every_s: float) -> Iterator[Result]:
         page_rows = query.get("limit")
         query = query | {"limit": None}
+        # The newest indexed snapshot stands for `main`, since a busy head is never indexed yet.
+        if query["since"] == {"ref": MAIN_BRANCH}:
+            own = cast(Query, {name: query.get(name) for name in _OF_THE_NEWEST})
+            query["since"] = self._page(own | {"limit": 0}, None)[0].snapshot or query["since"]
         while True:
             for page in self._export_pages(query, page_rows or MAX_PAGE_ROWS, not page_rows):
                 if len(page):

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use iceberg::spec::MAIN_BRANCH;
 use lakepin_query::api::{AnswerBody, Priority, SearchRequest, SnapshotChoice};
 
 use super::output::Output;
@@ -37,16 +38,37 @@ pub async fn run(
     request.limit.get_or_insert(EXPORT_PAGE_HITS);
     request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     request.priority.get_or_insert(Priority::Bulk);
+    if matches!(&since.snapshot, SnapshotChoice::Ref(name) if name == MAIN_BRANCH) {
+        since.snapshot = newest_indexed(&request, &mut client).await?;
+    }
     loop {
         let round = SearchRequest { since: Some(since.clone()), ..request.clone() };
         let (hits, answer) = write_pages(round, &mut client, &mut output, may_shrink).await?;
         if hits > 0 {
             eprint!("{}", summary::describe(hits, &answer)?);
         }
-        let answered = answer.snapshot.context("the answer names no snapshot")?;
-        since.snapshot = SnapshotChoice::Exact(answered.id);
+        since.snapshot = snapshot_of(answer)?;
         tokio::time::sleep(ASK_EVERY).await;
     }
+}
+
+/// It stands for `main`, since the head of a busy table is never indexed yet.
+async fn newest_indexed(
+    request: &SearchRequest,
+    client: &mut ApiClient,
+) -> anyhow::Result<SnapshotChoice> {
+    let no_hits = SearchRequest {
+        limit: Some(0),
+        snapshot: request.snapshot.clone(),
+        max_staleness_ms: request.max_staleness_ms,
+        deadline_ms: request.deadline_ms,
+        ..SearchRequest::default()
+    };
+    snapshot_of(client.answer(&no_hits).await?)
+}
+
+fn snapshot_of(answer: AnswerBody) -> anyhow::Result<SnapshotChoice> {
+    Ok(SnapshotChoice::Exact(answer.snapshot.context("the table has no snapshot")?.id))
 }
 
 /// Writes each page that has hits. It gives their number, and the rest of the answer.
