@@ -1,6 +1,6 @@
 # The independent check of release 0.5.0
 
-A model that wrote none of the product made this check, from the brief and the docs. Its code is in `tests/promises`, and [the list of promises](../tests/promises/checker/promises.py) is part of that.
+A model that wrote none of the product made this check, from the requirements and the docs. Its code is in `tests/promises`, and [the list of promises](../tests/promises/checker/promises.py) is part of that.
 
 ## The problem
 

@@ -141,6 +141,12 @@ def test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed(
     eventually(lambda: left not in metastore.locks, timeout=45)
 
 
+def start_creating(lake, uri):
+    """`index create` through the catalog at `uri`, with no signal ignored."""
+    create = [LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
+    return lake.start("create", ["env", "--default-signal", *create], LAKEPIN_CATALOG=uri)
+
+
 def test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock(own_lake, metastore):
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))
 
@@ -151,17 +157,7 @@ def test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock(own_lake, m
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = hang_up_at_each_call_under_the_lock
-        create = [
-            "env",
-            "--default-signal",
-            LAKEPIN,
-            "index",
-            "create",
-            NAME,
-            "--commits",
-            *FRAME_INDEX,
-        ]
-        command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
+        command = start_creating(own_lake, uri)
         assert command.wait(120) == -signal.SIGHUP and not metastore.locks
 
 
@@ -423,15 +419,5 @@ def test_the_two_signals_of_gnu_timeout_leave_no_hive_lock(own_lake, metastore):
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = expire_under_the_lock
-        create = [
-            "env",
-            "--default-signal",
-            LAKEPIN,
-            "index",
-            "create",
-            NAME,
-            "--commits",
-            *FRAME_INDEX,
-        ]
-        command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
+        command = start_creating(own_lake, uri)
         assert command.wait(120) == -signal.SIGTERM and not metastore.locks
