@@ -39,9 +39,27 @@ No fixed depth suits all data. A search goes three times as deep while more than
 | 33 and 11, the last third is late, and only the one that found those goes deeper | 0.997 (83) | 0.990 (94) | 0.967 (125) |
 | 22 and 11, the last quarter is late, and depths double | 0.987 (80) | 0.975 (80) | 0.887 (88) |
 
-The second is chosen, and the mean's first search is deeper for examples of 64 rows or more.
+The second was chosen, and the mean's first search is deeper for examples of 64 rows or more. Both its idea of late and its cap proved [too lax](#when-to-stop).
 
 LeRobot's datasets each number their episodes from 0, so a group may have several columns. A vector search can therefore now keep the best row of each combination. With one column alone, the example's own episode would have hidden those of the same number elsewhere.
+
+## When to stop
+
+Neither study had a filter, or rows that tell little of their neighbours. Those gave recalls of 0.90 ([W550](bugs/W550-clips-stop-while-their-lists-still-give.md)) and 0.5 ([W501](bugs/W501-a-cap-ended-the-search-for-clips.md)).
+A third study had 8,000 episodes of 20 rows, whose noise was 0.4 or 0.8 of the centres' spread, and 120 examples of 2 to 6 rows. Its searches were exact, and it still had the cap. The groups that were asked for in all are in brackets.
+
+| A group is late from | First depth | Noise 0.4, all rows | 10% of them | Noise 0.8, all rows | 10% |
+|---|---|---|---|---|---|
+| Two thirds of the list | 33 | 0.995 (63) | 0.932 (83) | 0.898 (156) | 0.810 (236) |
+| The same | 99 | 1.000 (110) | 0.988 (117) | 0.949 (155) | 0.886 (254) |
+| Half | 33 | 0.997 (92) | 0.966 (156) | 0.953 (280) | 0.921 (538) |
+| A third | 33 | 1.000 (146) | 0.993 (272) | 0.988 (501) | 0.970 (840) |
+| A quarter of the way from 11 to the end | 33 | 0.997 (91) | 0.963 (214) | 0.970 (571) | 0.960 (901) |
+| The same | 66 | 1.000 (98) | 0.986 (243) | 0.983 (541) | 0.982 (1,236) |
+
+A deeper start alone only moves the failure to noisier rows. A third is safe, but the eleven best clips fill a third of the first list, so smooth episodes asked for 120 groups where 48 do. The last rule is chosen, with 33 groups at first, or 66 under a filter or words.
+
+**Recall has cost time.** On 4M of the sandbox's frames, the median CPU time of an example of 30 rows rose from 165 to 272 ms, and under a filter from 119 to 167. That of 8 rows stayed at 158. Five answers in 21 changed, both with the filter and without.
 
 ## Measured
 
@@ -52,5 +70,6 @@ The times are in [the features' entry](feature-speed.md#release-060).
 
 - Every clip of a group is bounded, so a group of a million rows costs as much as that.
 - A page after the first searches as deep again.
-- Rows that are pure noise have no recall to speak of, since the searches stop at 27 times their first depth.
-- The histories under faults and the sampled recall do not cover it.
+- Where all episodes have rows near the example, every group is scored. Ranking them by several pieces of the example would not help, since it is their order that differs.
+- A deeper search begins again, and does not go on from the last.
+- The sampled recall does not cover it.

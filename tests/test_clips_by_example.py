@@ -159,6 +159,54 @@ def test_recall_is_95_percent_among_many_interleaved_episodes(lake, service, kin
     assert np.mean(recalls) >= 0.95, recalls
 
 
+@pytest.fixture(scope="module")
+def noisy(lake, service):
+    """Short episodes, whose rows lie far enough apart that one tells little of the next."""
+    rng, episodes, ticks = np.random.default_rng(4), 5000, 20
+    values = rng.normal(size=(episodes, 1, 32)) + rng.normal(0, 0.6, (episodes, ticks, 32))
+    episode, tick = np.divmod(frames := np.arange(episodes * ticks), ticks)
+    rows = {"frame_id": frames, "episode": episode, "tick": tick, "luck": rng.random(len(frames))}
+    rows = pa.table(rows | {"embedding": vectors(values[episode, tick])})
+    table = lake.create_table("robots.noisy_moments", rows)
+    service.index(table, "--filter=episode,tick,luck", "--vector=embedding")
+    return table, Oracle(rows)
+
+
+@pytest.mark.parametrize("share", [1, 0.4, 0.1, 0.02])
+def test_recall_holds_if_few_rows_may_begin_a_clip(service, noisy, share, report_figure):
+    """W550: the searches stopped while their lists still gave many of the best clips."""
+    (table, oracle), rng, recalls = noisy, random.Random(5), []
+    for length in [2, 3, 4, 5, 6] * 12:
+        first = rng.randint(0, 20 - length)
+        like = f"episode = {rng.randrange(5000)} AND tick BETWEEN {first} AND {first + length - 1}"
+        request = {"clips": {"by": ["episode"], "order": "tick"}, "vector": {"like": like}}
+        request |= {"filter": f"luck < {share}"} if share < 1 else {}
+        recalls.append(AllClips(oracle, request).recall(service.search(table, **request)["hits"]))
+    report_figure(f"recall of clips that {share:.0%} of the rows may begin: {np.mean(recalls):.3f}")
+    assert np.mean(recalls) >= 0.95, recalls
+
+
+def test_recall_holds_if_all_episodes_show_one_scene(lake, service, report_figure):
+    """W501: an arm visits six places in any order, so every episode has rows near any example."""
+    rng, episodes, ticks = np.random.default_rng(6), 2500, 40
+    places, basis = rng.uniform(-1, 1, (6, 3)), rng.normal(size=(3, 32))
+    stops = places[rng.integers(6, size=(episodes, 9))] + rng.normal(0, 0.05, (episodes, 9, 3))
+    episode, tick = np.divmod(frames := np.arange(episodes * ticks), ticks)
+    share = (tick % 5 / 5)[:, None]
+    arm = (1 - share) * stops[episode, tick // 5] + share * stops[episode, tick // 5 + 1]
+    values = np.cos(arm @ basis + rng.uniform(0, 6.3, 32)) + rng.normal(0, 0.05, (len(arm), 32))
+    rows = {"frame_id": frames, "episode": episode, "tick": tick, "embedding": vectors(values)}
+    table = lake.create_table("robots.one_scene", rows := pa.table(rows))
+    service.index(table, "--filter=episode,tick", "--vector=embedding")
+    oracle, recalls = Oracle(rows), []
+    for number in range(10):
+        like = f"episode = {number} AND tick BETWEEN {number} AND {number + 19}"
+        request = {"clips": {"by": ["episode"], "order": "tick"}, "vector": {"like": like}}
+        recalls.append(AllClips(oracle, request).recall(service.search(table, **request)["hits"]))
+    report_figure(f"recall of clips among episodes of one scene: {np.mean(recalls):.3f}")
+    assert np.mean(recalls) >= 0.95, recalls
+
+
 def in_arrow(rows):
     return [(it["frame_id"], it["_clip"]) for it in rows.to_pylist()]
 

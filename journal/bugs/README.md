@@ -305,6 +305,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W226](W226-tight-cells-behind-a-segments-ranking.md): Recall was 0.80 where segments ranked tight cells behind wide ones
 - [W232](W232-vectors-of-another-length-vanished.md): Rows with vectors of another length vanished from answers
 - [W247](W247-the-error-of-codes-beyond-the-head.md): The directory trusted its codes too far for queries beyond their head
+- [W501](W501-a-cap-ended-the-search-for-clips.md): A cap ended the search for clips, at a recall of 0.5
+- [W550](W550-clips-stop-while-their-lists-still-give.md): Clips by example had a recall of 0.90 under a filter
 
 ## Queries
 

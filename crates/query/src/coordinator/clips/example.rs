@@ -31,11 +31,10 @@ use crate::protocol::{Matching, RowId};
 
 /// A search goes so many times deeper each time. The first for the mean asks for at least so many groups a clip.
 const GROWTH: usize = 3;
-/// Searches that have found enough clips go deeper no more often. Rows that are noise would never satisfy them.
-const MOST_DEEPENINGS: usize = 3;
 const MOST_DEPTH: usize = GROWTH * HITS;
-/// A group is late if no search has it before this share of its list.
-const LATE_FROM: f64 = 2.0 / 3.0;
+/// Under a filter or words a group is ranked by its matching rows alone, which tell less of its clips. So the first
+/// search for the mean is so many times deeper.
+const NARROWED_GROWTH: usize = 2;
 /// The searches are deep enough once no more than one of so many best clips is of a late group.
 const CLIPS_A_LATE_ONE: usize = 10;
 /// The rows of so many groups are listed at a time.
@@ -137,8 +136,8 @@ impl ExampleClips<'_> {
         Ok((group, rows.iter().enumerate().map(vector_of).try_collect()?))
     }
 
-    /// Scores the groups that have the nearest rows. It is false if those have no more clips than the `limit`,
-    /// while other groups may have some.
+    /// Scores the groups that have the nearest rows. It is false if the deepest searches leave too few clips, or
+    /// still too many late ones.
     async fn search(
         self,
         scorer: ClipScorer<'_>,
@@ -147,23 +146,28 @@ impl ExampleClips<'_> {
     ) -> Result<bool> {
         let wanted = self.progress.hits + found.best.depth;
         let mut rankings = self.rankings(&scorer.example.queries, wanted);
-        let (mut due, mut deepenings) = ((0..rankings.len()).collect_vec(), 0);
+        let mut due = (0..rankings.len()).collect_vec();
         while !due.is_empty() {
             let (groups, is_whole) = self.run(&mut rankings, &due).await?;
             self.score_new(scorer, found, groups).await?;
             let clips = &found.best.clips;
             due = match clips.len() > limit {
-                _ if is_whole => return Ok(true),
-                true if deepenings >= MOST_DEEPENINGS => break,
-                true => too_shallow(&rankings, clips.iter().map(|(group, _)| group)),
+                true => too_shallow(&rankings, wanted, clips.iter().map(|(group, _)| group)),
                 false => (0..rankings.len()).collect(),
             };
+            if is_whole || due.is_empty() {
+                return Ok(true);
+            }
             due.retain(|at| rankings[*at].depth < MOST_DEPTH);
             due.iter()
                 .for_each(|at| rankings[*at].depth = MOST_DEPTH.min(GROWTH * rankings[*at].depth));
-            deepenings += 1;
         }
-        Ok(found.best.clips.len() > limit)
+        Ok(false)
+    }
+
+    /// Whether only some rows may begin a clip.
+    fn is_narrowed(self) -> bool {
+        self.plan.matching.filter.is_some() || self.plan.matching.text.is_some()
     }
 
     /// Scores every group that has a matching row.
@@ -182,7 +186,8 @@ impl ExampleClips<'_> {
         let column = self.vector.column;
         let mean = combined(column.metric, example, &[]);
         let gap = example.iter().map(|row| column.metric.gap(&mean, row)).fold(0.0, f64::max);
-        let groups_a_clip = GROWTH.max(example.len().isqrt() / 2);
+        let least = if self.is_narrowed() { NARROWED_GROWTH * GROWTH } else { GROWTH };
+        let groups_a_clip = least.max(example.len().isqrt() / 2);
         let aims = [(mean, gap, groups_a_clip * wanted), (example[0].clone(), 0.0, wanted)];
         let aims = aims.into_iter().filter(|(values, ..)| column.metric.can_aim_at(values));
         let ranking = |(values, gap, depth): (_, _, usize)| GroupRanking {
@@ -258,9 +263,8 @@ impl ExampleClips<'_> {
             let matching = self.lister.in_groups(matching, groups.iter().copied());
             self.lister.list(matching, Some(near.collect()), CLIP_ROWS)
         };
-        let matching = self.plan.ranked_by_vector();
-        let is_narrow = matching.filter.is_some() || matching.text.is_some();
-        let firsts = OptionFuture::from(is_narrow.then(|| list(matching)));
+        let firsts = self.is_narrowed().then(|| list(self.plan.ranked_by_vector()));
+        let firsts = OptionFuture::from(firsts);
         let (rows, firsts) =
             tokio::try_join!(list(Matching::default()), async { firsts.await.transpose() })?;
         let Some((mut rows, _memory)) = rows else { return Ok(false) };
@@ -288,19 +292,30 @@ impl ExampleClips<'_> {
     }
 }
 
-/// The indexes of the `rankings` that have found the late ones of the `best` groups, if those are too many.
+impl GroupRanking {
+    /// The rank from which its groups are late, if so many clips are `wanted`. Where ranks tell little, each tripling
+    /// of a list adds about as many clips as the last. So a deep list must have found few in most of its length.
+    fn late_from(&self, wanted: usize) -> f64 {
+        let (depth, wanted) = (self.depth as f64, wanted as f64);
+        f64::min(wanted + (depth - wanted) / 4.0, depth * 2.0 / 3.0)
+    }
+}
+
+/// The indexes of the `rankings` that have found the late ones of the `best` groups, if those are too many. A group is
+/// late if it is so in every ranking.
 fn too_shallow<'a>(
     rankings: &[GroupRanking],
+    wanted: usize,
     best: impl ExactSizeIterator<Item = &'a Group>,
 ) -> Vec<usize> {
     let most_late = best.len() / CLIPS_A_LATE_ONE;
     let earliest = |group: &Group| {
         let share = |it: &GroupRanking| {
-            it.ranks.get(group).map_or(1.0, |rank| *rank as f64 / it.depth as f64)
+            it.ranks.get(group).map_or(f64::INFINITY, |rank| *rank as f64 / it.late_from(wanted))
         };
         rankings.iter().map(share).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))
     };
-    let late = best.filter_map(earliest).filter(|(_, share)| *share >= LATE_FROM).collect_vec();
+    let late = best.filter_map(earliest).filter(|(_, share)| *share >= 1.0).collect_vec();
     let has_too_many = late.len() > most_late;
     late.into_iter().map(|(at, _)| at).filter(|_| has_too_many).sorted().dedup().collect()
 }
