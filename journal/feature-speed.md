@@ -232,3 +232,45 @@ I had expected the sample to gain fourfold. It still looks up twelve bytes for e
 
 A later change is in none of those figures. To list an episode's rows, a node first made the values by row of the whole column `order`, at about 36 bytes a row for unique times. Now it reads only the bins that the slices name, if those are few.
 On the development build at 10M rows, the listing of the first example fell from 562 to 112. That of the next 15 rose from a median of 5 to 15, since nothing is kept. It stays, because a large table's segments would seldom have those values in memory.
+
+## Leaving work out
+
+These are CPU times in ms of one node on 10 to 11 million rows, for the queries of `tests/time_episodes.py` and `tests/time_joins.py`. Each is the median of 15 or 21.
+The builds were of the development profile, with `blocks`, `segment` and `query` at level 3 and without debug assertions. They took turns on each query, on four cores of a busy machine, and their answers were equal.
+
+| Change | Query | Before | After |
+|---|---|--:|--:|
+| A sample keeps a unique key's digests by row, and hashes 64 rows at once | Ten hits | 43 | 19 |
+| | The same by episode and step | 76 | 33 |
+| It asks for the digests 512 rows ahead | Ten hits | 19 | 16 |
+| The segments look up each key's class, and a count that nobody asked for is left out | A joined facet of 20 values | 92 | 20 |
+| | Of 5,000 values | 84 | 37 |
+| | A mean by a joined column | 118 | 35 |
+| `since` seeks the listed keys in their own bins, and does not gather their rows | By a key of 1,000 values | 130 | 38 |
+| It lists no keys first if the earlier version has few matches within the bounds | 100,000 known ids | 44 | 23 |
+| | The same after a merge with a million others | 197 | 92 |
+| | By episode and step | 50 | 54 |
+| A lambda keeps no range of a single position, and gathers its rows in one bitmap | `list_filter` | 36 | 29 |
+
+Those of `since` and the lambda asked for one hit beside their count. With none, a further change applies. The count and the search for a cursor's first row ran side by side, and so both evaluated the filter. For a costly filter they now run in turn.
+
+| Query, with a limit of 0 | Before | With all changes | Held against | Target met |
+|---|--:|--:|---|---|
+| A joined facet of 20 values | 92 | 20 | A facet: 13 | Yes |
+| A mean by a joined column | 118 | 35 | By its own: 33 | Yes |
+| `since`, 100,000 known ids | 41 | 17 | 20 | Yes |
+| The same by episode and step | 43 | 34 | 20 | No |
+| `since`, by a key of 1,000 values | 126 | 32 | 20 | No |
+| `list_filter` | 58 | 37 | Two scalars: 15 | No |
+
+So running in turn gains about 6 ms for known ids, and 20 for episode and step. For the lambda it is lost in the noise.
+
+**The 427 is traced.** The new rows had been merged with a segment of a million, all of whose rows were then compared.
+
+| What still misses | The stage and its limit | Tried, or considered |
+|---|---|---|
+| A sample: 16, against twice 3.6 | Hashing takes 12, in which it reads 80 MB. No bit of a digest can be left out, since each affects the whole hash | To compute the digests of rising ids would read nothing, but XXH3 needs a multiplication of 128 bits, which has no vector form |
+| `list_filter`: 2.5 times two scalars | A row has two elements on average, so twice is the limit. Each of the four positions also parses the bin at its range's edge, which is a fifth of the time | A faster parser would gain the scalars as much |
+| `since` by a key that all segments have | Each earlier segment must evaluate the filter, which is the 9 ms of a count, and grows with the table | To stop once every key is found would need the segments to be matched one by one |
+| `since` by several columns, or after a merge | Each compared row costs 0.2 to 0.8 µs, to write, sort and seek its key. The target allows 0.05 | Rows in files that the earlier snapshot had are old, unless a delete was undone. A condition on files would spare a merge's rows, but filters cannot see the row map |
+| Clips by example: 8 to 14 searches | The two searches for groups took 110 of 150 ms, and scoring 30. Each ranks cells as a plain search does, and scans more | Without the search for the first row, still episodes hide true copies. [A stricter rule](clips-by-example.md#when-to-stop) has since raised the cost |

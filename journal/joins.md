@@ -12,10 +12,10 @@ No segment of the searched table has those fields, so each use becomes one of th
 | Use | Becomes |
 |---|---|
 | A test | Each largest part of a condition that tests one joined table runs there, and gives a list of keys, as a subquery does. A row without a partner has nulls. If nulls pass, the keys that fail are listed instead |
-| A group, a facet, or a sum or extreme | The searched table is grouped by the key. The coordinator looks up each key's value, and merges the groups. A sum takes the value times the group's rows, exactly |
+| A group, a facet, or a sum or extreme | Keys with equal values form a class, and a list gives each key its class. The segments group by that, and the coordinator turns the classes into values. A sum takes the value times the group's rows, exactly |
 | A selected column | The hits' keys are fetched with their rows, and looked up in the other table by one more query |
 
-The values by key are cached under the other table's live rows, and the groups by key as any tally is.
+The values by key are cached under the other table's live rows, each row's class under the list, and the groups as any tally is.
 
 **Keys that repeat** are found by counting the whole other table's rows and distinct keys, once for each state of it. To check only the keys that a query meets would be cheaper for a large table, but a test's list of keys cannot show a repeat, and the same join would work or fail by the hits.
 
@@ -29,7 +29,7 @@ One node's CPU time in ms, by `tests/time_joins.py`: the median of seven warm qu
 | Ten hits by `order_by`, with one more column | 5.2 (10) | 7.4 (8.2) | 12 (12) | 14 (24) |
 | A facet of `site` | 4.3 (4.9) | 24 (26) | 9.8 (15) | 82 (93) |
 
-**Groups miss their target,** which was twice a facet's time. They take six to eight times that, or about 1.5 µs for each key that matches. The second option below would remove that cost.
+These are of the first design, which grouped the searched table by the key itself. That cost about 1.5 µs for each key that matched, or six to eight times a facet's time, where the target was twice. [Classes](feature-speed.md#leaving-work-out) removed that cost.
 
 `count(DISTINCT episode)` by site took 18 and 54 ms, where `count(*)` took 4.9 and 14, and a facet with the hashed `groups` of `distinct_by` took 17 and 59.
 
@@ -38,7 +38,8 @@ One node's CPU time in ms, by `tests/time_joins.py`: the median of seven warm qu
 | Option | Why not |
 |---|---|
 | To rewrite `ep.x = 1` as a subquery in the text | It needs a second parser of conditions, and is wrong for rows without a partner under `NOT` and `IS NULL` |
-| To send the map from keys to values to the segments, as one more function of an expression | The groups would be as few as the answer's, which is faster. But a function cannot yet give null or several values, nor read two columns, so every path of facets and groups would change. It is the next step |
+| To send the map from keys to values to the segments, as one more function of an expression | The groups would be as few as the answer's, which is faster. But a function cannot yet give null or several values, nor read two columns, so every path of facets and groups would change. A class is one number whatever it stands for, and so is only one more part of a group's key |
+| One list of keys and one count for each value | It suits only columns with few values |
 | To copy the columns into the searched table's index | An answer would no longer match one snapshot of each table |
 
 ## Distinct values

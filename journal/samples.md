@@ -16,7 +16,7 @@ Only the chosen options were built.
 | Stored buckets of hashes, which the seed shuffles | Rows of one bucket are drawn together under every seed, and every key column needs a further index |
 | Hash the seed with the key of every match | Chosen. It costs every match |
 
-The key's digests are those that `distinct_by` already caches for each segment, so a row costs a look-up and two multiplications for each column. A sample is one more exact order, so pages, exports and batches needed no new code.
+The key's digests are cached for each segment: by row where most rows have their own key, and else as `distinct_by` has them. So a row costs a look-up and two multiplications for each column. A sample is one more exact order, so pages, exports and batches needed no new code.
 
 ## `per`
 
@@ -45,7 +45,7 @@ A hit has its score only in its own clip, so that each clip shows its hit. A row
 | The same with 20 for each episode | 380 | 818 |
 | 2,000 unmerged clips of 25 frames | 265 | 1,355 |
 
-A mined set meets the target. A short page misses it, since it hashes every match at about 7 ns each, while `order_by` reads only its first keys.
+A mined set meets the target. A short page misses it, since it hashes every match at about 7 ns each, while `order_by` reads only its first keys. [That is now 1.2 ns.](feature-speed.md#leaving-work-out)
 
 ## The edges of a window on floats
 

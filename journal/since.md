@@ -26,7 +26,7 @@ A row in such a segment may still be old, since it was rewritten or merged, or s
 3. Otherwise the changed segments list their matches' values, column by column.
 4. The earlier version lists the keys of its matches among those, and the filter excludes them. With `max_distance`, those rows are first scored exactly.
 
-Steps 3 and 4 are a subquery's, and are cached as its result is, so later pages pay only for the first two. A key of several columns becomes one string of bytes, and no hash, so no collision can hide a row.
+Step 3 is left out if the earlier version has at most twice as many matches within the bounds, and then lists the keys of them all. Steps 3 and 4 are a subquery's, and are cached as its result is, so later pages pay only for the first two. A key of several columns becomes one string of bytes, and no hash, so no collision can hide a row.
 
 A mask usually only grows. But a version that was built from a later one masks the rows that came after it, so two different masks are compared.
 
@@ -43,11 +43,10 @@ One node's CPU time in ms, by `tests/time_joins.py`: the median of seven warm qu
 | By id, since 100,000 rows came with known keys | 28 (33) | 35 (46) |
 | The same by episode and step | 98 (110) | 122 (1,522) |
 
-The target was 20 ms for a million new rows, whatever the table's size. Rising keys meet it, and keys that must be compared do not. The one query of 1.5 s was not traced, and an earlier run's slowest took 129 ms.
+The target was 20 ms for a million new rows, whatever the table's size. Rising keys meet it, and keys that must be compared did not. [They have since got cheaper.](feature-speed.md#leaving-work-out) The one query of 1.5 s was not traced, and an earlier run's slowest took 129 ms.
 
 ## What is left
 
 - A merge makes all rows of the merged segment candidates. That is right, but costs as much as they do, and is refused past 10M matching keys. `--follow` rarely sees one, since a merge also gives the last snapshot a new version.
 - Keys without order, such as UUIDs, lie within the bounds of every segment. Step 4 then looks them up in all of them.
-- The histories under faults ask no `since`.
 - A filter with a subquery or a joined column is refused. To be right, the earlier test would need each other table's snapshot of that time, and no segment could be passed over once a label has changed.

@@ -170,8 +170,8 @@ def test_what_has_no_meaning_is_refused(service, database):
         (ep() | {"filter": twice}, "400 .*join: at most 32 separate conditions"),
         ({"select": ["ep.id"]}, "400 .*select: there is no column `ep.id`"),
         (
-            {"join": JOINS, "group_by": ["id", "run", "flag", "ep.id"]}
-            | {"aggregates": {"least": "min(cell.id)"}},
+            {"join": JOINS, "group_by": ["id", "run", "flag", "few"]}
+            | {"aggregates": {"least": "min(cell.id)", "most": "max(ep.id)"}},
             "400 .*group_by: .* more than 5 expressions",
         ),
     ]:

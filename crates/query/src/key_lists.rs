@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{Cache, ObjectId};
 use lakepin_cluster::{NodeCache, NodeId};
-use lakepin_segment::filter::{KeyList, KeyPage, ListName, Predicate};
+use lakepin_segment::filter::{KeyList, KeyPage, ListName, NamedList};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
@@ -71,10 +71,10 @@ impl KeyLists {
         pages.map(|pages| Ok(self.hold(name.id, KeyList(pages), self.reserve(name)?))).transpose()
     }
 
-    /// Gives the subqueries of a call's `predicates` their keys.
-    pub async fn supply(&self, predicates: Vec<&Predicate>) -> Result<Vec<Arc<HeldList>>> {
+    /// Gives a call's `lists` their keys.
+    pub async fn supply(&self, lists: Vec<&NamedList>) -> Result<Vec<Arc<HeldList>>> {
         let mut all_held = Vec::new();
-        for list in predicates.into_iter().flat_map(Predicate::lists).collect::<Vec<_>>() {
+        for list in lists {
             let held = match self.find(list.name)? {
                 Some(held) => held,
                 None => Box::pin(self.fetch(list.name)).await?,

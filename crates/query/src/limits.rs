@@ -50,7 +50,7 @@ pub const JOINS: usize = 4;
 pub const JOIN_COLUMNS: usize = 3;
 /// Conditions of one query that test joined columns alone. Each becomes a list of keys.
 pub const JOINED_TESTS: usize = 32;
-/// Groups that the rows of either table form by a join's key, when they are counted by a joined column.
+/// To count by joined columns: the groups of their table by its key, and those of the matching rows by their values.
 pub const JOINED_GROUPS: usize = 1_000_000;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;

@@ -187,7 +187,7 @@ impl Node {
                 {
                     return Err(Failure::NotWarm);
                 }
-                let _keys = self.key_lists.supply(step.predicates().collect()).await?;
+                let _keys = self.key_lists.supply(step.lists()).await?;
                 let search = self.searcher.search_segments(&version, segments, &step);
                 version.objects.store_health.observe(search).await
             }
@@ -214,7 +214,10 @@ impl Node {
             Call::ListCells { version, copies, search, only, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 table.share.take_parts(&version, PartKind::Stripe, &copies, need(may_decline))?;
-                let _keys = self.key_lists.supply(search.filter.iter().collect()).await?;
+                let _keys = self
+                    .key_lists
+                    .supply(search.filter.iter().flat_map(|it| it.lists()).collect())
+                    .await?;
                 let list = self.searcher.list_cells(&version, &copies, &search, only.as_deref());
                 version.objects.store_health.observe(list).await
             }

@@ -16,7 +16,8 @@ use lakepin_blocks::{Block, ObjectId, ObjectRef};
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
-use lakepin_segment::filter::{Grouping, KeyList, Pick, Predicate, Selected};
+use lakepin_segment::filter::bound::KeyRanges;
+use lakepin_segment::filter::{Grouping, KeyList, NamedList, Pick, Predicate, Selected};
 use lakepin_segment::text::{Statistics, TextQuery};
 use lakepin_segment::vector::{Approximate, CellId, Request, ScanRound, Sweep};
 use lakepin_version::{Root, WantedSnapshot};
@@ -174,15 +175,18 @@ impl Step {
         self.light && self.task.is_light()
     }
 
-    /// All that it tests rows by.
-    pub fn predicates(&self) -> impl Iterator<Item = &Predicate> {
-        let (picks, grouping) = match &self.task {
-            SegmentTask::Example { filters, .. } => (&filters[..], None),
-            SegmentTask::Tally(counting) => (&[][..], counting.grouping.as_ref()),
-            _ => Default::default(),
-        };
-        let measured = grouping.into_iter().flat_map(Grouping::predicates);
-        self.matching.filter.iter().chain(picks.iter().filter_map(Pick::filter)).chain(measured)
+    /// The lists of keys that it needs.
+    pub fn lists(&self) -> Vec<&NamedList> {
+        let mut lists = self.matching.filter.as_ref().map(Predicate::lists).unwrap_or_default();
+        match &self.task {
+            SegmentTask::Example { filters, .. } => {
+                lists.extend(filters.iter().filter_map(Pick::filter).flat_map(Predicate::lists));
+            }
+            SegmentTask::Tally(it) => lists.extend(it.grouping.iter().flat_map(Grouping::lists)),
+            SegmentTask::Select(Selecting::Sought(_, SoughtKeys::Listed(list))) => lists.push(list),
+            _ => {}
+        }
+        lists
     }
 
     /// The part of it that concerns `segments`.
@@ -248,7 +252,8 @@ pub enum SegmentTask {
     Tally(Counting),
     /// The [`SelectedKeys`] of the matching rows.
     Select(Selecting),
-    /// For each segment that has a matching row, the `Extent` of all its rows in each of these columns.
+    /// For each segment that has a matching row, their number, and the `Extent` of all its rows in each of
+    /// these columns.
     Extents(Arc<[i32]>),
 }
 
@@ -256,8 +261,17 @@ pub enum SegmentTask {
 #[derive(Debug, Clone, Hash, Serialize, Deserialize)]
 pub enum Selecting {
     Values(Selected),
+    /// Its value in a column, if that is one of those sought.
+    Sought(i32, SoughtKeys),
     /// Its values in these columns together, nulls included.
     Tuples(Arc<[i32]>),
+}
+
+/// The keys that a [`Selecting`] is limited to.
+#[derive(Debug, Clone, Hash, Serialize, Deserialize)]
+pub enum SoughtKeys {
+    Within(KeyRanges),
+    Listed(NamedList),
 }
 
 impl SegmentTask {

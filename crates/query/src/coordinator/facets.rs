@@ -61,7 +61,11 @@ impl MatchCounter<'_> {
             is_by_keys: false,
         };
         let mut sum = Tally::empty(&counting);
-        let shares = Box::pin(self.tallies.shares(matching.clone(), counting)).await?;
+        let shares =
+            match request.count || !counting.facets.is_empty() || counting.grouping.is_some() {
+                true => Box::pin(self.tallies.shares(matching.clone(), counting)).await?,
+                false => Vec::new(),
+            };
         let mut _joined_memory = Vec::new();
         if let Some((joins, grouping)) = self.joins.zip(joined_grouping) {
             let totals = joins.totals(self.tallies, matching.clone(), grouping);

@@ -165,6 +165,13 @@ impl<'a> Query<'a> {
                 Some(aim) if self.plan.max_distance.is_some() => {
                     Box::pin(self.within_distance().answer_within(aim)).await
                 }
+                // Side by side, both would find the rows of a costly filter, which the first now leaves in memory.
+                _ if self.plan.limit == 0
+                    && self.plan.matching.filter.as_ref().is_some_and(|it| it.scans_keys()) =>
+                {
+                    let counted = Box::pin(self.counter().count_and_facets(aim.as_ref())).await?;
+                    Ok((Box::pin(self.page(aim.as_ref())).await?, counted))
+                }
                 _ => tokio::try_join!(
                     self.page(aim.as_ref()),
                     self.counter().count_and_facets(aim.as_ref())

@@ -22,7 +22,7 @@ use super::aim::Aim;
 use super::cursor::PagingProgress;
 use super::examples::ExampleFinder;
 use super::keys::{FoundKeys, KeyFinder};
-use super::plan::{RankBy, bad, is_short};
+use super::plan::{Plan, RankBy, bad, is_short};
 use super::query::{Query, planned_by};
 use super::sides::{Side, of_since};
 use super::source::Source;
@@ -30,10 +30,20 @@ use crate::api::{ErrorCode, QueryError, SearchRequest, Since};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
 use crate::mount::View;
-use crate::protocol::{Matching, RowId, SegmentTask, Selecting, UsableVectors};
+use crate::protocol::{Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors};
 
 pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
                               that table what is new, and filter by the keys that it gives";
+
+/// The earlier version may list the keys of all its matches within the bounds, if they are about as few as the
+/// changed segments' matches and no more than this. That spares listing the latter first.
+const MOST_UNLISTED_ROWS: usize = SUBQUERY_KEYS / 8;
+
+/// Where the values of one column lie in some segments.
+struct Bounds {
+    keys: KeyRanges,
+    has_null: bool,
+}
 
 /// A failure, by the snapshot whose version has caused it.
 enum Failed {
@@ -186,44 +196,56 @@ impl Comparison<'_> {
         }
         let is_changed = Condition::InSegments(changed);
         let candidates = self.matching(is_changed.clone());
-        let extents = async |source, matching| {
-            let replies =
-                finder.ask::<Vec<Vec<Extent>>>(source, matching, SegmentTask::Extents(key.into()));
-            Result::Ok(replies.await?.concat())
-        };
-        let bounds = extents(now, candidates.clone()).await.map_err(Failed::Now)?;
-        let in_bounds = all(key.iter().enumerate().map(|(at, field)| {
-            within_extents(*field, bounds.iter().map(|of_segment| &of_segment[at]))
-        }));
+        let (new_rows, bounds) = self.bounds(now, candidates.clone()).await.map_err(Failed::Now)?;
+        let of_columns = izip!(key, &bounds).map(|(field, it)| it.condition(*field));
+        let mut alike = self.matching(all(of_columns));
         then.view.check_confines(finder.time.end).await.map_err(Failed::Then)?;
-        if extents(then, self.matching(in_bounds)).await.map_err(Failed::Then)?.is_empty() {
+        let (old_rows, _) = self.bounds(then, alike.clone()).await.map_err(Failed::Then)?;
+        if old_rows == 0 {
             return Ok(is_changed);
         }
 
-        let values =
-            key.iter().map(|field| finder.keys(now, candidates.clone(), values_of(*field)));
-        let values = try_join_all(values).await.map_err(Failed::Now)?;
-        let mut alike = self.matching(all(izip!(key, values).map(|(field, it)| among(*field, it))));
-        if let (RankBy::Nearest(vector), Some(_)) =
-            (&self.query.plan.ranking, self.query.plan.max_distance)
-        {
+        let Plan { ranking, max_distance, matching, .. } = &self.query.plan;
+        let mut sought = SoughtKeys::Within(bounds[0].keys.clone());
+        if max_distance.is_some() || old_rows > MOST_UNLISTED_ROWS.min(2 * new_rows) {
+            let values =
+                key.iter().map(|field| finder.keys(now, candidates.clone(), values_of(*field)));
+            let values = try_join_all(values).await.map_err(Failed::Now)?;
+            sought = SoughtKeys::Listed(values[0].list.clone());
+            // One column's keys are sought one by one, which costs less than to find all their rows.
+            if max_distance.is_some() || key.len() > 1 {
+                alike = self.matching(all(izip!(key, values).map(|(field, it)| among(*field, it))));
+            }
+        }
+        if let (RankBy::Nearest(vector), Some(_)) = (ranking, max_distance) {
             let examples = ExampleFinder { needs_all_within: true, ..self.query.examples() };
             let aim = Box::pin(examples.aim(vector)).await.map_err(Failed::Now)?;
             alike.among =
                 Some(Box::pin(self.were_within(&aim, &alike)).await.map_err(Failed::Then)?);
         } else {
-            let vectors = self.query.plan.matching.vector;
-            alike.vector = vectors.map(|it| UsableVectors::of(&then.view.root, it.field));
+            alike.vector = matching.vector.map(|it| UsableVectors::of(&then.view.root, it.field));
         }
-        let selecting =
-            if let [field] = key { values_of(*field) } else { Selecting::Tuples(key.into()) };
+        let selecting = match key {
+            [field] => Selecting::Sought(*field, sought),
+            _ => Selecting::Tuples(key.into()),
+        };
         let matched = match (key, finder.keys(then, alike, selecting).await.map_err(Failed::Then)?)
         {
-            (_, FoundKeys { rows: 0, .. }) => return Ok(is_changed),
+            (_, found) if found.list.count() == 0 && !found.has_null => return Ok(is_changed),
             ([field], found) => among(*field, found),
             (_, found) => Condition::Tuples(key.into(), found.list),
         };
         Ok(all([is_changed, matched.is(false)]))
+    }
+
+    /// How many rows of a `source` are `matching`, and the bounds of each column of the key in their segments.
+    async fn bounds(&self, source: &Source, matching: Matching) -> Result<(usize, Vec<Bounds>)> {
+        let task = SegmentTask::Extents(self.key.into());
+        let replies = self.finder.ask::<Vec<(u32, Vec<Extent>)>>(source, matching, task).await?;
+        let segments = || replies.iter().flatten();
+        let of_column = |at: usize| Bounds::of(segments().map(|(_, extents)| &extents[at]));
+        let rows = segments().map(|(rows, _)| *rows as usize).sum();
+        Ok((rows, (0..self.key.len()).map(of_column).collect()))
     }
 
     /// The rows that pass the query's filter and text, and a `further` condition.
@@ -285,14 +307,17 @@ fn among(field: i32, FoundKeys { list, has_null, .. }: FoundKeys) -> Condition {
     or_null(field, Expression::column(field).listed(list), has_null)
 }
 
-fn within_extents<'a>(field: i32, extents: impl Iterator<Item = &'a Extent> + Clone) -> Condition {
-    let bounds = extents.clone().filter_map(|it| it.keys.clone());
-    let keys = KeyRanges::new(bounds.map(|(least, greatest)| (least, Some(greatest.successor()))));
-    or_null(
-        field,
-        Condition::within(field, false, keys),
-        extents.into_iter().any(|it| it.has_nulls),
-    )
+impl Bounds {
+    fn of<'a>(mut extents: impl Iterator<Item = &'a Extent> + Clone) -> Self {
+        let ends = extents.clone().filter_map(|it| it.keys.clone());
+        let keys =
+            KeyRanges::new(ends.map(|(least, greatest)| (least, Some(greatest.successor()))));
+        Self { keys, has_null: extents.any(|it| it.has_nulls) }
+    }
+
+    fn condition(&self, field: i32) -> Condition {
+        or_null(field, Condition::within(field, false, self.keys.clone()), self.has_null)
+    }
 }
 
 fn or_null(field: i32, condition: Condition, has_null: bool) -> Condition {

@@ -9,6 +9,7 @@ use lakepin_segment::filter::{Key, KeyColumn};
 use lakepin_segment::vector::{CellId, ScanRound};
 use lakepin_segment::{RowSet, Segment};
 
+use super::sample::sample_key;
 use super::ties::value_bytes;
 use super::{Leaf, SegmentMatches};
 use crate::mount::MountedSegment;
@@ -244,7 +245,7 @@ fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step
         let _ = part.in_order_while(reads, segment.id(), &rows, start, window.depth, &goes_on);
     }
     if let SegmentTask::First { order: Order::Sample { key, .. }, .. } = &step.task {
-        key.iter().for_each(|field| _ = DistinctValues::column(reads, mounted, *field));
+        _ = sample_key(reads, mounted, key);
     }
     if let Some(part) = step.grouped.and_then(|field| segment.filter(field)) {
         let _ = part.column(reads, segment.id());

@@ -1,28 +1,26 @@
-//! The order of a sample. The docs give its hash, and kept sets depend on that, so it never changes.
+//! The first rows of a sample in one segment.
 
-use std::sync::Arc;
-
+use lakepin_blocks::{Reads, Result};
 use lakepin_segment::RowSet;
-use lakepin_segment::filter::KeyColumn;
+use lakepin_segment::filter::{FilterColumns, HashedRow, SampleKey};
 
-/// A row's hash, and its number.
-type Hashed = (u64, u32);
+use crate::mount::MountedSegment;
 
 /// Gathers the rows that tie at a `start`, and the first `depth` beyond it up to a `last` hash, in whole ties.
 pub(super) struct FirstHashes {
     start: Option<u64>,
     last: u64,
     depth: usize,
-    held: Vec<Hashed>,
+    held: Vec<HashedRow>,
 }
 
-/// The first number that SplitMix64 gives for this `state`.
-#[inline]
-fn split_mix(state: u64) -> u64 {
-    let mut bits = state.wrapping_add(0x9E37_79B9_7F4A_7C15);
-    bits = (bits ^ bits >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-    bits = (bits ^ bits >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
-    bits ^ bits >> 31
+pub(super) fn sample_key(
+    reads: &Reads,
+    mounted: &MountedSegment,
+    key: &[i32],
+) -> Result<SampleKey> {
+    let (object, rows) = (mounted.id(), mounted.segment.rows());
+    FilterColumns { reads, object, rows, part_of: &|it| mounted.segment.filter(it) }.sample_key(key)
 }
 
 impl FirstHashes {
@@ -30,28 +28,26 @@ impl FirstHashes {
         Self { start, last, depth, held: Vec::new() }
     }
 
-    /// Those of some `rows`, in order, for a `seed` and the `columns` of a key. There are none once it may not hold
-    /// them: it asks whether there `is_room` for so many bytes.
+    /// Those of some `rows`, in order, for a `seed` and a `key`. There are none once it may not hold them: it asks
+    /// whether there `is_room` for so many bytes.
     pub fn of_rows(
         mut self,
         rows: &RowSet,
-        (seed, columns): (u64, &[Arc<KeyColumn>]),
+        (seed, key): (u64, &SampleKey),
         is_room: impl Fn(usize) -> bool,
-    ) -> Vec<Hashed> {
-        let mut hashes = Vec::new();
-        rows.for_each_lot(|rows| {
-            hashes.clear();
-            hashes.resize(rows.len(), split_mix(seed));
-            for column in columns {
-                column.add_groups(rows, &mut hashes, |hash, digest| split_mix(hash ^ digest));
-            }
-            self.add(hashes.iter().copied().zip(rows.iter().copied()), &is_room)
-        });
-        self.finish()
+    ) -> Result<Vec<HashedRow>> {
+        key.for_each_lot((seed, rows), self.start.unwrap_or(0)..=self.last, |lot| {
+            self.add(lot.iter().copied(), &is_room).then_some(self.last)
+        })?;
+        Ok(self.finish())
     }
 
     /// If there is no room, it drops all rows and is false.
-    fn add(&mut self, rows: impl Iterator<Item = Hashed>, is_room: impl Fn(usize) -> bool) -> bool {
+    fn add(
+        &mut self,
+        rows: impl Iterator<Item = HashedRow>,
+        is_room: impl Fn(usize) -> bool,
+    ) -> bool {
         let least = self.start.unwrap_or(0);
         for row @ (hash, _) in rows {
             if hash > self.last || hash < least {
@@ -60,7 +56,7 @@ impl FirstHashes {
             if self.held.len() == self.held.capacity() {
                 self.keep_first();
                 self.held.reserve_exact(self.held.len().max(64));
-                if !is_room(self.held.capacity() * size_of::<Hashed>()) {
+                if !is_room(self.held.capacity() * size_of::<HashedRow>()) {
                     self.held = Vec::new();
                     return false;
                 }
@@ -70,7 +66,7 @@ impl FirstHashes {
         true
     }
 
-    fn finish(mut self) -> Vec<Hashed> {
+    fn finish(mut self) -> Vec<HashedRow> {
         self.keep_first();
         self.held.sort_unstable();
         self.held

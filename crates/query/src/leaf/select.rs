@@ -9,7 +9,7 @@ use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply_of_size;
 use crate::failure::{Result, check_subquery_keys};
-use crate::protocol::{Reply, SelectedKeys, Selecting};
+use crate::protocol::{Reply, SelectedKeys, Selecting, SoughtKeys};
 
 /// The keys are in memory once more as the reply.
 const COPIES: usize = 2;
@@ -42,7 +42,7 @@ fn select(
         let (part_of, object) = (&|field| segment.filter(field), segment.parts_id());
         let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
         let working_bytes = match selecting {
-            Selecting::Values(_) => 0,
+            Selecting::Values(_) | Selecting::Sought(..) => 0,
             Selecting::Tuples(fields) => columns.bytes_for_tuples(fields),
         };
         let mut may_grow = |keys: &KeyUnion| {
@@ -54,6 +54,14 @@ fn select(
                 let Some(part) = segment.filter(selected.field()) else { return Ok(true) };
                 part.select(reads, mounted.id(), (selected, rows), &mut keys, &mut may_grow)
             }
+            Selecting::Sought(field, sought) => {
+                let Some(part) = segment.filter(*field) else { return Ok(true) };
+                let sought = match sought {
+                    SoughtKeys::Within(ranges) => ranges.as_set(),
+                    SoughtKeys::Listed(list) => list.as_set()?,
+                };
+                part.select_of(reads, mounted.id(), (sought, rows), &mut keys, &mut may_grow)
+            }
             Selecting::Tuples(_) if !may_grow(&keys) => Ok(false),
             Selecting::Tuples(fields) => {
                 columns.select_tuples((fields, rows), &mut keys, &mut may_grow).map(|()| false)
@@ -64,10 +72,11 @@ fn select(
     Ok(SelectedKeys { rows, has_null: nulls.contains(&true), keys: keys.finish()? })
 }
 
-pub(super) fn extents(scopes: &[SegmentMatches], fields: &[i32]) -> Vec<Vec<Extent>> {
+pub(super) fn extents(scopes: &[SegmentMatches], fields: &[i32]) -> Vec<(u32, Vec<Extent>)> {
     let of_segment = |scope: &SegmentMatches| {
         let parts = fields.iter().map(|field| scope.mounted.segment.filter(*field));
-        parts.map(|part| part.map_or(Extent::NULL, FilterPart::extent)).collect()
+        let extents = parts.map(|part| part.map_or(Extent::NULL, FilterPart::extent));
+        (scope.rows.len(), extents.collect())
     };
     scopes.iter().map(of_segment).collect()
 }

@@ -3,15 +3,14 @@
 use std::cell::Cell;
 
 use itertools::Itertools;
-use lakepin_blocks::{Reads, Result, Weight, all, go_on};
+use lakepin_blocks::{Reads, Result, Weight, all};
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::Key;
 use lakepin_segment::text::{self, Statistics, TextQuery};
 
 use super::SegmentMatches;
 use super::first::First;
-use super::matching::DistinctValues;
-use super::sample::FirstHashes;
+use super::sample::{FirstHashes, sample_key};
 use crate::protocol::{Order, SortKey};
 
 /// Rows of one scope with one sort key.
@@ -140,12 +139,10 @@ impl First<'_> {
         let (mut ties, mut last, mut unmerged_rows, mut bytes) =
             (Vec::new(), u64::MAX, 0, held_bytes);
         all(scopes.iter().enumerate().map(|(scope, SegmentMatches { mounted, rows, .. })| {
-            let columns =
-                all(key.iter().map(|field| DistinctValues::column(reads, mounted, *field)))?;
-            go_on(rows.len() as usize)?;
+            let key = sample_key(reads, mounted, key)?;
             let first =
                 FirstHashes::new(start, last, depth)
-                    .of_rows(rows, (seed, &columns), |more| self.covers(bytes + more));
+                    .of_rows(rows, (seed, &key), |more| self.covers(bytes + more))?;
             unmerged_rows += first.len();
             for tied in first.chunk_by(|a, b| a.0 == b.0) {
                 let rows = RowSet::from_sorted(tied.iter().map(|(_, row)| *row));

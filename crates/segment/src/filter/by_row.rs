@@ -177,7 +177,8 @@ impl Starts {
 }
 
 impl ValueRuns {
-    fn new(values: SortedKeys, starts: &[(u32, u32)], rows: u32) -> Self {
+    /// `starts` has the first row of each run with its rank, in any order.
+    pub fn new(values: SortedKeys, starts: &[(u32, u32)], rows: u32) -> Self {
         let mut words = vec![(1u64, 0); rows.div_ceil(WORD_ROWS) as usize];
         for (row, _) in starts {
             words[(row / WORD_ROWS) as usize].0 |= 1 << (row % WORD_ROWS);

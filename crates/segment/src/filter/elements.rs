@@ -62,11 +62,6 @@ impl Multiplicities {
         self.0.extend((!carry.is_empty()).then_some(carry));
     }
 
-    /// The same for numbers that stop at 1.
-    pub fn add_up_to_one(&mut self, rows: RowSet) {
-        self.0 = vec![self.0.iter().fold(rows, |rows, bit| rows.or(bit))];
-    }
-
     /// The rows of `among` whose number `passes`.
     pub fn rows_where(
         &self,

@@ -13,8 +13,8 @@ use super::key_list::NamedList;
 use super::part::{BinRange, FilterPart};
 use super::predicate::{Condition, ElementTest, Join, Predicate, Quantifier, Within};
 use super::ranges::KeyRanges;
-use crate::RowSet;
 use crate::rows::{Among, narrowed};
+use crate::{RowBits, RowSet};
 
 /// How many operands' rows are held at once.
 const OPERANDS_AT_ONCE: usize = 32;
@@ -88,6 +88,8 @@ enum Undecided<'c, 'p> {
     Constant(bool),
     Null(&'p FilterPart),
     Within(&'p FilterPart, &'c Within, Vec<BinRange>),
+    /// The same, if the rows are not worth keeping.
+    WithinOnce(&'p FilterPart, &'c Within, Vec<BinRange>),
     Scanned(&'p FilterPart, &'c Within, &'c KeyTest),
     Listed(&'p FilterPart, &'c NamedList),
     /// With the parts that it reads.
@@ -159,12 +161,28 @@ impl<'c, 'p> Undecided<'c, 'p> {
         }
     }
 
+    /// The same as a step towards a result that is kept. Only the tests of labels are then apt to come again.
+    fn for_once(self) -> Self {
+        match self {
+            Self::Within(part, within, stretches) if !part.has_few_keys() => {
+                Self::WithinOnce(part, within, stretches)
+            }
+            Self::Not(plan) => plan.for_once().negated(),
+            Self::Joined(join, plans) => {
+                Self::Joined(join, plans.into_iter().map(Self::for_once).collect())
+            }
+            plan => plan,
+        }
+    }
+
     fn tests_only_labels(&self) -> bool {
         match self {
             // A subquery's result is a label that is kept in another table.
             Self::Constant(_) | Self::Null(_) | Self::Listed(..) => true,
             Self::Within(part, ..) | Self::Scanned(part, ..) => part.has_few_keys(),
-            Self::Elements(..) | Self::Tuples(..) | Self::InSegments(_) => false,
+            Self::WithinOnce(..) | Self::Elements(..) | Self::Tuples(..) | Self::InSegments(_) => {
+                false
+            }
             Self::Not(plan) => plan.tests_only_labels(),
             Self::Joined(_, operands) => operands.iter().all(Self::tests_only_labels),
         }
@@ -177,6 +195,9 @@ impl<'c, 'p> Undecided<'c, 'p> {
             Self::Null(part) => part.null_rows(reads, object)?,
             Self::Within(part, within, stretches) => {
                 part.rows_within(reads, object, within, stretches)?
+            }
+            Self::WithinOnce(part, within, stretches) => {
+                part.gather(reads, object, within.keys.as_set(), stretches)?
             }
             Self::Scanned(part, within, test) => part.rows_passing(reads, object, within, test)?,
             Self::Listed(part, list) => part.rows_among(reads, object, list.as_set()?)?,
@@ -250,14 +271,22 @@ impl ElementSearch<'_> {
             Quantifier::Count(wanted) => {
                 let holds_for = |count: u32| wanted.holds_for(Key::Number(count.into()));
                 let verdicts = all((1..=longest).map(holds_for))?;
-                let (lists, mut counts) = (self.with_lengths(0, None), Multiplicities::default());
-                // Most filters ask only whether any element passes.
-                let add = match verdicts.iter().all_equal() {
-                    true => Multiplicities::add_up_to_one,
-                    false => Multiplicities::add,
-                };
                 let positions = (0..longest).map(|position| self.passing_at(position));
-                all(positions.map(|passing| passing.map(|it| add(&mut counts, it))))?;
+                // Most filters ask only whether any element passes.
+                if verdicts.iter().all_equal() {
+                    let mut any = RowBits::new(self.parts[0].1.rows);
+                    let added = all(positions.map(|it| it.map(|passing| any.insert_set(&passing))));
+                    let lists = holds_for(0)?.then(|| self.with_lengths(0, None)).transpose()?;
+                    let any = added.map(|_| any.finish())?;
+                    return Ok(match (lists, verdicts.contains(&true)) {
+                        (Some(lists), true) => lists,
+                        (Some(lists), false) => lists.and_not(&any),
+                        (None, true) => any,
+                        (None, false) => RowSet::empty(),
+                    });
+                }
+                let (lists, mut counts) = (self.with_lengths(0, None), Multiplicities::default());
+                all(positions.map(|passing| passing.map(|it| counts.add(it))))?;
                 counts.rows_where(lists?, holds_for)
             }
         }
@@ -286,7 +315,7 @@ impl ElementSearch<'_> {
 
     fn run(&self, condition: &Condition, part_of: PartOf) -> Result<RowSet> {
         let among = Among::All(self.parts[0].1.rows);
-        Undecided::new(condition, part_of).run(self.reads, self.object, among)
+        Undecided::new(condition, part_of).for_once().run(self.reads, self.object, among)
     }
 
     fn part(&self, id: i32) -> Option<&FilterPart> {

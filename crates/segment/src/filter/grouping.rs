@@ -75,14 +75,17 @@ impl Grouping {
             .measures
             .iter()
             .filter_map(|it| Some(it.bytes_for(part_of(it.expression()?.field)?)));
-        let mut held_bytes = totals.bytes() + values.sum::<usize>();
+        let of_lookups = self.lookups.iter().map(|it| columns.bytes_for_lookup(it));
+        let mut held_bytes = totals.bytes() + values.chain(of_lookups).sum::<usize>();
         if !(room.covers)(held_bytes) {
             return Ok(());
         }
         let gauges = all(self.measures.iter().map(|it| it.gauge(columns, among)));
+        let looked_up = izip!(self.by.len().., &self.lookups);
+        let mut by_runs = looked_up.map(|(at, it)| Ok((at, columns.looked_up(it)?))).collect_vec();
         let sets = all(parts.iter().map(|(_, it, part)| part.sets_of(reads, object, it)))?;
-        let are_few = are_few(&sets, among, rows, &self.measures);
-        let (mut by_sets, mut by_runs) = (Vec::new(), Vec::new());
+        let are_few = by_runs.is_empty() && are_few(&sets, among, rows, &self.measures);
+        let mut by_sets = Vec::new();
         for (&(at, expression, part), sets) in parts.iter().zip(&sets) {
             match &**sets {
                 Some(sets) if are_few || part.list && !expression.is_of_map() => {
@@ -100,14 +103,14 @@ impl Grouping {
         by_sets.sort_by_key(|(_, sets)| sets.values.len());
         let (by_runs, gauges) = (all(by_runs)?, gauges?);
         let by_runs = by_runs.iter().map(|(at, runs)| (*at, &**runs)).collect_vec();
-        let mut ranked = vec![RankMeaning::OnlyNull; self.by.len()];
+        let mut ranked = vec![RankMeaning::OnlyNull; self.parts()];
         by_sets.iter().for_each(|&(at, sets)| ranked[at] = RankMeaning::Sets(sets));
         by_runs.iter().for_each(|&(at, runs)| ranked[at] = RankMeaning::Runs(runs));
-        let (key, zeros, keys) = (vec![0; self.by.len()], self.zeros(), Vec::new());
+        let (key, zeros, keys) = (vec![0; self.parts()], self.zeros(), Vec::new());
         let mut splitter = Splitter {
             rows,
             among,
-            scans: self.by.iter().map(|_| Scans::default()).collect(),
+            scans: (0..self.parts()).map(|_| Scans::default()).collect(),
             gauges,
             zeros,
             ranked,

@@ -36,7 +36,8 @@ impl KeyRanges {
 }
 
 impl NamedList {
-    pub(super) fn as_set(&self) -> Result<KeySet<'_>> {
+    /// Its keys, once they have been supplied.
+    pub fn as_set(&self) -> Result<KeySet<'_>> {
         Ok(KeySet(KeySetForm::List(self.keys()?, self.name.id)))
     }
 }

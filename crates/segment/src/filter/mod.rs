@@ -25,6 +25,7 @@ mod key_list;
 mod key_set;
 mod keyed;
 mod layers;
+mod lookup;
 mod measuring;
 mod nesting;
 mod number;
@@ -39,6 +40,7 @@ mod predicate;
 mod ranges;
 mod real_reach;
 mod refusal;
+mod sample;
 mod selected;
 mod slices;
 #[cfg(test)]
@@ -61,14 +63,15 @@ pub use keyed::ValueReach;
 pub use nesting::{
     column_path, column_type, elements_of, is_elements, is_shape, shapes_of, type_name,
 };
-pub use other_tables::{JoinedGrouping, JoinedValues};
+pub use other_tables::{JoinedGrouping, JoinedValues, ValuesByKey};
 pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
 pub use predicate::Predicate;
 pub use refusal::FilterError;
+pub use sample::{HashedRow, SampleKey};
 pub use selected::Selected;
-pub use totals::{Aggregate, Figure, Grouping, Total, Totals};
+pub use totals::{Aggregate, Figure, Grouping, Lookup, Total, Totals};
 pub use tuples::write_tuple;
 pub use values::KeyColumn;
 

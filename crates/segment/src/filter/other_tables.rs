@@ -1,14 +1,16 @@
 //! What a join needs of conditions and groups: to tell their fields apart by table, and to give the groups of
-//! a key the values that another table has for it.
+//! the searched table the values that another has for their keys.
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use itertools::{Itertools, izip};
-use lakepin_blocks::{ITEM_STEPS, Result, go_on};
+use lakepin_blocks::{ITEM_STEPS, Result, Weight, go_on};
 
 use super::expression::Expression;
 use super::key::{Key, float_of_rank};
+use super::key_list::{KeyList, KeyUnion};
+use super::lookup::entry;
 use super::predicate::{Condition, Predicate, Quantifier};
 use super::totals::{Grouping, Measure, Total, Totals};
 use super::tuples::write_tuple;
@@ -58,60 +60,89 @@ impl Grouping {
     }
 }
 
-/// What one expression of another table is for each of its keys.
+/// What some expressions of another table are for each of its keys, while that is gathered.
 #[derive(Default)]
-pub struct JoinedValues {
+pub struct ValuesByKey {
     /// Each once.
     values: IndexSet<Option<Key>, RandomState>,
-    /// By tuple, the numbers of its values.
-    by_key: HashMap<Box<[u8]>, Numbers>,
+    /// By tuple, the places of the expressions with the numbers of their values. A list has any number of those.
+    by_key: HashMap<Box<[u8]>, Vec<(u32, u32)>>,
     bytes: usize,
 }
 
-/// A list has any number of values, and all else has one.
-enum Numbers {
-    One([u32; 1]),
-    Any(Vec<u32>),
+/// The same once it is whole. The keys that have the same values are a *class*.
+pub struct JoinedValues {
+    values: IndexSet<Option<Key>, RandomState>,
+    expressions: usize,
+    /// For each class and then each expression, where the `numbers` of its values start.
+    starts: Vec<usize>,
+    numbers: Vec<u32>,
+    /// The list of a [`Lookup`](super::Lookup), which gives each key its class.
+    pub classes: KeyList,
+    bytes: usize,
 }
 
-impl Numbers {
-    fn as_slice(&self) -> &[u32] {
-        match self {
-            Self::One(number) => number,
-            Self::Any(numbers) => numbers,
-        }
-    }
-
-    fn push(&mut self, number: u32) {
-        match self {
-            Self::Any(numbers) if numbers.is_empty() => *self = Self::One([number]),
-            Self::Any(numbers) => numbers.push(number),
-            Self::One([first]) => *self = Self::Any(vec![*first, number]),
-        }
-    }
-}
-
-impl JoinedValues {
-    /// Takes in groups whose first parts are the `key_parts` of a key. A further part is a value for it.
-    pub fn add(&mut self, groups: &Totals, key_parts: usize) {
-        const BYTES_A_GROUP: usize = 256;
+impl ValuesByKey {
+    /// Takes in groups whose first parts are the `key_parts` of a key. A further part is a value for it, of the
+    /// expression at this `place`.
+    pub fn add(&mut self, groups: &Totals, key_parts: usize, place: u32) {
+        const BYTES_A_KEY: usize = 256;
+        const BYTES_A_VALUE: usize = 32;
         let mut tuple = Vec::new();
         self.values.insert(None);
         for (parts, _) in groups.in_any_order() {
             write_tuple(parts[..key_parts].iter().copied(), &mut tuple);
-            let value = parts.get(key_parts).copied();
-            let text_bytes = value.into_iter().flatten().map(Key::text_len).sum::<usize>();
-            self.bytes += BYTES_A_GROUP + tuple.len() + text_bytes;
-            let numbers = self.by_key.entry(tuple[..].into()).or_insert(Numbers::Any(Vec::new()));
-            if let Some(value) = value {
-                numbers.push(self.values.insert_full(value.clone()).0 as u32);
+            let numbers = self.by_key.entry(tuple[..].into()).or_insert_with(|| {
+                self.bytes += BYTES_A_KEY + 3 * tuple.len();
+                Vec::new()
+            });
+            if let Some(&value) = parts.get(key_parts) {
+                let (number, is_new) = self.values.insert_full(value.clone());
+                self.bytes += BYTES_A_VALUE + if is_new { bytes_of(value) } else { 0 };
+                numbers.push((place, number as u32));
             }
         }
     }
 
-    /// The numbers of the values of a key's `tuple`. A key that the table lacks has null, which is number 0.
-    fn numbers_of(&self, tuple: &[u8]) -> &[u32] {
-        self.by_key.get(tuple).map_or(&[0], Numbers::as_slice)
+    /// Its memory, also while it is finished.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// It has been given so many `expressions`.
+    pub fn finish(self, expressions: usize) -> Result<JoinedValues> {
+        let mut classes = IndexSet::<_, RandomState>::default();
+        let mut entries = Vec::with_capacity(self.by_key.len());
+        // Equal tables get equal lists, and so share what is kept under those.
+        for (tuple, mut numbers) in self.by_key.into_iter().sorted_unstable() {
+            go_on(ITEM_STEPS)?;
+            numbers.sort_unstable();
+            entries.push(entry(&tuple, classes.insert_full(numbers).0 as u32));
+        }
+        let (mut starts, mut numbers) = (vec![0], Vec::new());
+        for (class, place) in classes.iter().cartesian_product(0..expressions as u32) {
+            numbers.extend(class.iter().filter(|it| it.0 == place).map(|it| it.1));
+            starts.push(numbers.len());
+        }
+        let (values, classes) = (self.values, KeyUnion::of_bytes(entries.into_iter())?);
+        let bytes = values.iter().map(bytes_of).sum::<usize>() + classes.bytes();
+        let bytes = bytes + starts.weight() + numbers.weight();
+        Ok(JoinedValues { values, expressions, starts, numbers, classes, bytes })
+    }
+}
+
+/// What a value takes in a set that has room to grow.
+fn bytes_of(value: &Option<Key>) -> usize {
+    3 * size_of::<Key>() + value.as_ref().map_or(0, Key::text_len)
+}
+
+impl JoinedValues {
+    /// The numbers of the values that the expression at a `place` has in a `class`. A key that the table lacks is in
+    /// none, and has null, which is number 0.
+    fn numbers_of(&self, class: &Option<Key>, place: usize) -> &[u32] {
+        let Some(Key::Number(class)) = class else { return &[0] };
+        let at = *class as usize * self.expressions + place;
+        &self.numbers[self.starts[at]..self.starts[at + 1]]
     }
 
     fn value(&self, number: u32) -> &Option<Key> {
@@ -124,78 +155,69 @@ impl JoinedValues {
     }
 }
 
-/// A grouping that has expressions of other tables. The searched table is grouped by the keys in their stead.
+/// A grouping that has expressions of other tables. The searched table is grouped by their classes in their stead.
 pub struct JoinedGrouping<'a> {
     whole: &'a Grouping,
-    /// That of the searched table.
+    /// That of the searched table. It has yet to get one of its `lookups` for each of the `tables`.
     pub own: Grouping,
-    /// For each of the whole's [`Grouping::expressions`] that is another table's, the parts of an own group
-    /// that are its key.
-    keys: HashMap<&'a Expression, Vec<usize>>,
+    /// The other tables, each with its expressions.
+    pub tables: Vec<(usize, Vec<&'a Expression>)>,
 }
 
 /// Where a part or a total of a whole group comes from.
 enum Origin<'a> {
     Own(usize),
-    Joined(&'a [usize], &'a JoinedValues),
+    /// The part of an own group that is the class, and the place of the expression among the `values`.
+    Joined {
+        part: usize,
+        place: usize,
+        values: &'a JoinedValues,
+    },
 }
 
 impl<'a> JoinedGrouping<'a> {
-    /// `key_of` gives the searched table's columns by which a field of another table is found.
-    pub fn new<'k>(whole: &'a Grouping, key_of: impl Fn(i32) -> Option<&'k [i32]>) -> Self {
-        let (mut own, mut keys) = (Grouping::default(), HashMap::default());
-        own.by.extend(whole.by.iter().filter(|it| key_of(it.field).is_none()).cloned());
-        for expression in whole.expressions() {
-            let Some(key) = key_of(expression.field) else { continue };
-            let place_of = |field: &i32| {
-                let column = Expression::column(*field);
-                own.by.iter().position(|it| *it == column).unwrap_or_else(|| {
-                    own.by.push(column);
-                    own.by.len() - 1
-                })
-            };
-            keys.insert(expression, key.iter().map(place_of).collect());
-        }
-        let is_own = |it: &&Measure| it.expression().is_none_or(|it| !keys.contains_key(it));
-        own.measures.extend(whole.measures.iter().filter(is_own).cloned());
+    /// `table_of` tells which other table has a field.
+    pub fn new(whole: &'a Grouping, table_of: impl Fn(i32) -> Option<usize>) -> Self {
+        let is_own = |it: &Expression| table_of(it.field).is_none();
+        let mut own = Grouping::default();
+        own.by.extend(whole.by.iter().filter(|it| is_own(it)).cloned());
+        own.measures
+            .extend(whole.measures.iter().filter(|it| it.expression().is_none_or(is_own)).cloned());
         own.measures.push(Measure::Count(Predicate(Condition::Constant(true))));
-        Self { whole, own, keys }
+        let joined = whole.expressions().unique().filter_map(|it| Some((table_of(it.field)?, it)));
+        let tables = joined.into_group_map().into_iter().sorted_by_key(|it| it.0).collect();
+        Self { whole, own, tables }
     }
 
-    /// The expressions of other tables.
-    pub fn joined(&self) -> impl Iterator<Item = &'a Expression> {
-        self.keys.keys().copied()
-    }
-
-    /// The whole's groups, from the `own` ones and the `values` of each [joined](Self::joined) expression.
+    /// The whole's groups, from the `own` ones and the `values` of each of the `tables`.
     /// It stops soon after it has more than `most_groups`, or is told that it may not hold so many bytes.
     pub fn totals(
         &self,
         own: &Totals,
-        values: &HashMap<&Expression, &JoinedValues>,
+        values: &[&JoinedValues],
         (most_groups, covers): (usize, &mut dyn FnMut(usize) -> bool),
     ) -> Result<Totals> {
+        let joined = |expression: &Expression| {
+            izip!(self.own.by.len().., &self.tables, values).find_map(|(part, table, values)| {
+                let place = table.1.iter().position(|it| *it == expression)?;
+                Some(Origin::Joined { part, place, values })
+            })
+        };
         let origins = |expressions: &mut dyn Iterator<Item = Option<&Expression>>| {
             let mut places = 0..;
-            let origin = |it: Option<&Expression>| match it
-                .and_then(|it| self.keys.get(it).zip(values.get(it)))
-            {
-                Some((key, values)) => Origin::Joined(key, values),
-                None => Origin::Own(places.next().unwrap_or_default()),
-            };
-            expressions.map(origin).collect_vec()
+            let mut own = || Origin::Own(places.next().unwrap_or_default());
+            expressions.map(|it| it.and_then(joined).unwrap_or_else(&mut own)).collect_vec()
         };
         let by = origins(&mut self.whole.by.iter().map(Some));
         let measured = origins(&mut self.whole.measures.iter().map(Measure::expression));
         let own_values = own.values().collect_vec();
         let value_of = |origin: &Origin<'_>, number: u32| match origin {
             Origin::Own(place) => own_values[*place][number as usize].clone(),
-            Origin::Joined(_, values) => values.value(number).clone(),
+            Origin::Joined { values, .. } => values.value(number).clone(),
         };
-        // The own groups are many, so nothing is allocated for each.
+        // The own groups may be many, so nothing is allocated for each.
         let (mut groups, mut bytes) = (IndexMap::<Vec<u32>, Vec<Total>, RandomState>::default(), 0);
-        let (mut tuple, mut choices, mut key, mut added) =
-            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut choices, mut key, mut added) = (Vec::new(), Vec::new(), Vec::new());
         'own: for (parts, totals) in own.numbered() {
             let rows = if let Some(Total::Sum(Some(rows))) = totals.last() { *rows } else { 0 };
             added.clear();
@@ -203,11 +225,11 @@ impl<'a> JoinedGrouping<'a> {
                 if let Origin::Own(place) = origin {
                     return totals[*place].clone();
                 }
-                let number = origin.numbers(parts, &own_values, &mut tuple).last();
+                let number = origin.numbers(parts, &own_values).last();
                 measure.of_equal_rows(number.and_then(|it| value_of(origin, *it)), rows)
             }));
             choices.clear();
-            choices.extend(by.iter().map(|origin| origin.numbers(parts, &own_values, &mut tuple)));
+            choices.extend(by.iter().map(|origin| origin.numbers(parts, &own_values)));
             let combinations = choices.iter().map(|it| it.len()).fold(1, usize::saturating_mul);
             for mut combination in 0..combinations {
                 go_on(ITEM_STEPS)?;
@@ -243,17 +265,11 @@ impl<'a> JoinedGrouping<'a> {
 
 impl<'a> Origin<'a> {
     /// The numbers of its values in the own group whose `parts` are numbers of the `own_values`.
-    fn numbers(
-        &self,
-        parts: &'a [u32],
-        own_values: &[&[Option<Key>]],
-        tuple: &mut Vec<u8>,
-    ) -> &'a [u32] {
-        match self {
-            Self::Own(place) => &parts[*place..=*place],
-            Self::Joined(key, values) => {
-                write_tuple(key.iter().map(|at| &own_values[*at][parts[*at] as usize]), tuple);
-                values.numbers_of(tuple)
+    fn numbers(&self, parts: &'a [u32], own_values: &[&[Option<Key>]]) -> &'a [u32] {
+        match *self {
+            Self::Own(place) => &parts[place..=place],
+            Self::Joined { part, place, values } => {
+                values.numbers_of(&own_values[part][parts[part] as usize], place)
             }
         }
     }

@@ -1,5 +1,6 @@
 //! What a subquery selects, and the distinct values that this has in some rows.
 
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +8,7 @@ use super::bin::{ParsedBin, holds_any};
 use super::expression::Expression;
 use super::key::{Key, KeyRef};
 use super::key_list::KeyUnion;
+use super::key_set::KeySet;
 use super::number::Exact;
 use super::part::{Bin, FilterPart};
 use crate::{RowBits, RowSet};
@@ -106,5 +108,78 @@ impl FilterPart {
             found.iter().try_for_each(|value| values.push(value.as_ref()))
         }))?;
         Ok(!nulls?.is_empty())
+    }
+
+    /// The same for the column's own values, of which only some `keys` are sought. It reads no other bins.
+    pub fn select_of(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        (keys, among): (KeySet, &RowSet),
+        values: &mut KeyUnion,
+        may_grow: &mut dyn FnMut(&KeyUnion) -> bool,
+    ) -> Result<bool> {
+        let (nulls, bits) = (self.null_rows(reads, object), RowBits::of(among, self.rows));
+        let mut add_bin = |bin: &Bin| {
+            go_on(bin.block.len as usize)?;
+            if !may_grow(values) {
+                return Ok(());
+            } else if bin.alone {
+                let is_held = self.set(reads, object, bin.block)?.and_len(among) > 0;
+                return if is_held { values.push(bin.span.start.as_ref()) } else { Ok(()) };
+            }
+            let payload = self.inlined.bytes(reads, object, bin.block)?;
+            let ParsedBin { keys: held, postings } = ParsedBin::parse(&payload, self.rows)?;
+            for index in keys.pick(&held, &(0..held.len()).collect_vec()) {
+                if postings[index].meets(&bits)? {
+                    values.push(held.get(index))?;
+                }
+            }
+            Ok(())
+        };
+        all(self.stretches(keys).into_iter().flat_map(|it| &self.bins[it.bins]).map(&mut add_bin))?;
+        Ok(nulls?.and_len(among) > 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::ranges::KeyRanges;
+    use super::super::tests::{Columns, named};
+    use super::*;
+
+    #[test]
+    fn the_sought_keys_of_some_rows_are_those_of_a_scan() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..60 {
+            let rows = rng.u32(1..9000);
+            let table = Columns::random(&mut rng, rows);
+            let [among, of_keys] = [(); 2].map(|()| {
+                let share = rng.choice([0.001, 0.3, 1.0]).unwrap();
+                (0..rows).filter(|_| rng.f32() < share).collect::<RowSet>()
+            });
+            let keys = of_keys.iter().filter_map(|row| table.key(0, row)).sorted().collect_vec();
+            let mut list = KeyUnion::default();
+            keys.iter().for_each(|key| list.push(key.as_ref()).unwrap());
+            let list = named(list.finish().unwrap());
+            let ends = keys.iter().step_by(keys.len() / 5 + 1).cloned().tuples();
+            let ranges = KeyRanges::new(ends.map(|(start, end)| (start, Some(end))));
+            let is_sought: [&dyn Fn(&Key) -> bool; 2] =
+                [&|key| keys.binary_search(key).is_ok(), &|key| ranges.at(key.as_ref()).0];
+            for (set, is_sought) in [list.as_set().unwrap(), ranges.as_set()].iter().zip(is_sought)
+            {
+                let (found, has_null) = table.search(|it| {
+                    let (part, mut found) = ((it.part_of)(0).unwrap(), KeyUnion::default());
+                    let sought = (*set, &among);
+                    let has_null =
+                        part.select_of(it.reads, it.object, sought, &mut found, &mut |_| true)?;
+                    Ok((found.finish()?, has_null))
+                });
+                let held = among.iter().map(|row| table.key(0, row)).sorted().dedup().collect_vec();
+                let expected = held.iter().flatten().filter(|key| is_sought(key));
+                assert!(found.iter().eq(expected.map(Key::as_ref)));
+                assert_eq!(has_null, held.contains(&None));
+            }
+        }
     }
 }

@@ -71,6 +71,64 @@ impl Indexed {
     }
 }
 
+/// Some columns of one segment, whose fields are their places. The segment lacks the next.
+pub(super) struct Columns {
+    values: Vec<Vec<Option<Key>>>,
+    parts: Vec<FilterPart>,
+    object: (ObjectId, Bytes),
+}
+
+impl Columns {
+    pub fn random(rng: &mut Rng, rows: u32) -> Self {
+        let samples = [(); 3].map(|()| Sample::random(rng, rows));
+        let (mut out, numbering) = (ObjectWriter::default(), Numbering::by_arrival(rows));
+        let part_of = |Sample { values, padding, indexed }: &Sample| {
+            let mut builder = FilterBuilder::new(&indexed.column);
+            let strings = |padding| values.iter().map(move |it| Some(padded((*it)?, padding)));
+            match *padding {
+                None => builder.push(&Int64Array::from(values.clone())).unwrap(),
+                Some(padding) => builder.push(&StringArray::from_iter(strings(padding))).unwrap(),
+            }
+            builder.finish(&numbering, &mut out)
+        };
+        let parts = samples.iter().map(part_of).collect();
+        let values = samples.iter().map(|it| it.values.iter().map(|v| it.key(*v)).collect());
+        let (object, bytes) = out.finish(&());
+        Self { values: values.collect(), parts, object: (object.id, bytes) }
+    }
+
+    pub fn some_fields(&self, rng: &mut Rng) -> Vec<i32> {
+        let mut fields = (0..=self.parts.len() as i32).collect_vec();
+        rng.shuffle(&mut fields);
+        fields[..rng.usize(1..=3)].to_vec()
+    }
+
+    pub fn key(&self, field: i32, row: u32) -> Option<Key> {
+        self.values.get(field as usize)?[row as usize].clone()
+    }
+
+    /// What `compute` gives with nothing cached, which must take one wave at most.
+    pub fn search<T>(&self, mut compute: impl FnMut(FilterColumns) -> Result<T>) -> T {
+        let (object, rows) = (self.object.0, self.parts[0].rows);
+        let on_columns = |reads: &Reads| {
+            compute(FilterColumns {
+                reads,
+                object,
+                rows,
+                part_of: &|it| self.parts.get(it as usize),
+            })
+        };
+        let (value, waves) = run_in_memory(std::slice::from_ref(&self.object), on_columns).unwrap();
+        assert!(waves <= 1);
+        value
+    }
+}
+
+pub(super) fn named(keys: KeyList) -> NamedList {
+    let (id, holder) = (ObjectId::derived(&keys), ([127, 0, 0, 1], 0).into());
+    NamedList::new(ListName { id, pages: keys.0.len() as u32, bytes: 0, holder }, keys.into())
+}
+
 /// Values by row number, and their index. As strings they keep their order.
 struct Sample {
     values: Vec<Option<i64>>,

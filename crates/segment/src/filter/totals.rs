@@ -1,6 +1,7 @@
 //! What is measured of each group of rows, in a form that adds up over segments and nodes.
 
 use std::ops::{AddAssign, Range};
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use iceberg::spec::{PrimitiveType, Type};
@@ -13,6 +14,7 @@ use super::distinct::Distinct;
 use super::expression::Expression;
 use super::float_sum::FloatSum;
 use super::key::{Key, float_rank};
+use super::key_list::NamedList;
 use super::numbered::Numbered;
 use super::predicate::Predicate;
 
@@ -21,7 +23,18 @@ use super::predicate::Predicate;
 pub struct Grouping {
     /// Without any, all rows are one group.
     pub by: Vec<Expression>,
+    /// The further parts of a group's key.
+    pub lookups: Vec<Lookup>,
     pub(super) measures: Vec<Measure>,
+}
+
+/// A part of a group's key that is looked up. It is null for a row whose key is not listed.
+#[derive(Debug, Clone, Hash, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The columns of the key.
+    pub fields: Arc<[i32]>,
+    /// Each of its keys is a [tuple](super::write_tuple) with its number.
+    pub list: NamedList,
 }
 
 /// Something that is worked out for each group.
@@ -124,12 +137,18 @@ impl Aggregate {
 }
 
 impl Grouping {
-    /// The conditions whose rows it counts.
-    pub fn predicates(&self) -> impl Iterator<Item = &Predicate> {
-        self.measures.iter().filter_map(|measure| match measure {
-            Measure::Count(predicate) => Some(predicate),
-            _ => None,
-        })
+    /// The lists that need their keys before rows can be grouped.
+    pub fn lists(&self) -> impl Iterator<Item = &NamedList> {
+        let counted = self.measures.iter().flat_map(|measure| match measure {
+            Measure::Count(predicate) => predicate.lists(),
+            _ => Vec::new(),
+        });
+        counted.chain(self.lookups.iter().map(|lookup| &lookup.list))
+    }
+
+    /// The number of parts of a group's key.
+    pub fn parts(&self) -> usize {
+        self.by.len() + self.lookups.len()
     }
 
     /// The totals of no rows.

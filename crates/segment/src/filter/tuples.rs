@@ -15,7 +15,7 @@ use crate::RowSet;
 const SORTED_AT_ONCE: usize = 1 << 16;
 
 /// Each row's values in some columns. A column that the segment lacks is null.
-struct RowValues(Vec<Option<std::sync::Arc<ValueRuns>>>);
+pub(super) struct RowValues(Vec<Option<std::sync::Arc<ValueRuns>>>);
 
 impl FilterColumns<'_> {
     /// About the most memory that it takes to find the rows' values of `fields`.
@@ -133,7 +133,7 @@ impl FilterColumns<'_> {
         Ok(RowSet::from_sorted(found))
     }
 
-    fn values_of(self, fields: &[i32]) -> Result<RowValues> {
+    pub(super) fn values_of(self, fields: &[i32]) -> Result<RowValues> {
         let runs = |field: &i32| {
             let (part, column) = ((self.part_of)(*field), Expression::column(*field));
             part.map(|part| part.runs_of(self.reads, self.object, &column)).transpose()
@@ -143,8 +143,13 @@ impl FilterColumns<'_> {
 }
 
 impl RowValues {
+    /// The rows of the word at `place` that may differ from the row before, as its first does.
+    pub fn starts(&self, place: u32) -> u64 {
+        self.0.iter().flatten().fold(1, |starts, runs| starts | runs.starts(place))
+    }
+
     #[inline]
-    fn rank(&self, column: usize, row: u32) -> u32 {
+    pub fn rank(&self, column: usize, row: u32) -> u32 {
         self.0[column].as_ref().map_or(0, |it| it.rank_at(row / WORD_ROWS, row % WORD_ROWS))
     }
 
@@ -152,7 +157,7 @@ impl RowValues {
         self.0[column].as_ref()?.value(self.rank(column, row))
     }
 
-    fn write(&self, row: u32, columns: std::ops::Range<usize>, tuple: &mut Vec<u8>) {
+    pub fn write(&self, row: u32, columns: std::ops::Range<usize>, tuple: &mut Vec<u8>) {
         for column in columns {
             write_part(self.value(column, row), tuple);
         }

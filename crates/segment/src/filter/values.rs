@@ -246,26 +246,24 @@ impl KeyColumn {
     }
 
     /// A hash of the key of `row`.
+    #[inline]
     pub fn group(&self, row: u32) -> u64 {
         self.groups[self.rank(row)]
     }
 
-    /// Has `add` take the group of each of some `rows` into that row's item of `sums`.
-    #[inline]
-    pub fn add_groups(&self, rows: &[u32], sums: &mut [u64], add: impl Fn(u64, u64) -> u64) {
-        fn by_ranks<R: Copy + Into<u32>>(
-            (ranks, groups): (&[R], &[u64]),
-            (rows, sums): (&[u32], &mut [u64]),
-            add: impl Fn(u64, u64) -> u64,
-        ) {
-            for (sum, &row) in sums.iter_mut().zip(rows) {
-                let rank = ranks.get(row as usize).map_or(0, |&rank| rank.into());
-                *sum = add(*sum, groups[rank as usize]);
+    /// Makes `groups` those of the rows from `first` on.
+    #[inline(always)]
+    pub(super) fn fill_groups(&self, first: u32, groups: &mut [u64]) {
+        #[inline(always)]
+        fn fill<R: Copy + Into<u32>>(ranks: Option<&[R]>, by_rank: &[u64], groups: &mut [u64]) {
+            for (group, &rank) in groups.iter_mut().zip(ranks.unwrap_or_default()) {
+                *group = by_rank[rank.into() as usize];
             }
         }
+        groups.fill(Self::NULL_GROUP);
         match &self.ranks {
-            Either::Left(ranks) => by_ranks((ranks, &self.groups), (rows, sums), add),
-            Either::Right(ranks) => by_ranks((ranks, &self.groups), (rows, sums), add),
+            Either::Left(ranks) => fill(ranks.get(first as usize..), &self.groups, groups),
+            Either::Right(ranks) => fill(ranks.get(first as usize..), &self.groups, groups),
         }
     }
 
@@ -288,6 +286,7 @@ impl KeyColumn {
     }
 
     /// Where the key of `row` stands among the column's keys, from 1. Null has rank 0.
+    #[inline]
     pub fn rank(&self, row: u32) -> usize {
         let rank = match &self.ranks {
             Either::Left(ranks) => ranks.get(row as usize).map(|&rank| usize::from(rank)),

@@ -154,25 +154,6 @@ impl RowSet {
         list_rows(self, rows);
     }
 
-    /// Shows `visit` its rows, ascending and about a thousand at a time, while that returns true.
-    pub fn for_each_lot(&self, mut visit: impl FnMut(&[u32]) -> bool) {
-        const LOT_ROWS: usize = 1024;
-        let mut rows = Vec::with_capacity(LOT_ROWS + WORD_ROWS as usize);
-        for (place, word) in self.words() {
-            match word {
-                u64::MAX => rows.extend((0..WORD_ROWS).map(|bit| place * WORD_ROWS + bit)),
-                _ => rows.extend(rows_of_word((place, word))),
-            }
-            if rows.len() >= LOT_ROWS {
-                if !visit(&rows) {
-                    return;
-                }
-                rows.clear();
-            }
-        }
-        visit(&rows);
-    }
-
     /// Its rows within `range`, ascending.
     pub fn iter_range(&self, range: Range<u32>) -> impl Iterator<Item = u32> + '_ {
         self.words_within(range).flat_map(rows_of_word)

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use futures::future::try_join_all;
 use iceberg::spec::Type;
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId, from_bytes};
 use lakepin_segment::filter::bound::Condition;
 use lakepin_segment::filter::{
-    Expression, Grouping, JoinedGrouping, JoinedValues, Totals, column_type,
+    Expression, Grouping, JoinedGrouping, JoinedValues, KeyList, Lookup, NamedList, Totals,
+    ValuesByKey, column_type,
 };
 
 use super::{Joined, Joins};
@@ -28,6 +28,9 @@ use crate::protocol::{Counting, Matching, Tally};
 /// The ranks of so many parts of a group's key fit in one number.
 const MOST_PARTS: usize = GROUP_BY + 1;
 
+/// A list of this size is brief to name.
+const BRIEF_BYTES: usize = 1 << 20;
+
 impl Joins {
     /// The totals of the `matching` rows by a `grouping` that has joined columns, with their memory.
     pub async fn totals(
@@ -36,28 +39,31 @@ impl Joins {
         matching: Matching,
         grouping: &Grouping,
     ) -> Result<(Totals, Vec<Reservation>)> {
-        let table_of = |field| WideSchema::table_of(field).map(|place| &self.tables[place]);
-        let joined = JoinedGrouping::new(grouping, |field| Some(&table_of(field)?.own_key[..]));
-        if joined.own.by.len() > MOST_PARTS {
+        let mut joined = JoinedGrouping::new(grouping, WideSchema::table_of);
+        if joined.own.by.len() + joined.tables.len() > MOST_PARTS {
             let cause = format!(
-                "with the columns of `on` in place of the joined ones, it has more than {MOST_PARTS} expressions"
+                "with one for each joined table in place of that table's columns, also those in \
+                 `aggregates`, it has more than {MOST_PARTS} expressions"
             );
             return Err(bad("group_by", cause).into());
         }
-        let dispatch = tallies.dispatch;
-        let wanted =
-            joined.joined().filter_map(|it| Some((it, table_of(it.field())?))).collect_vec();
-        let values = wanted
-            .iter()
-            .map(|(expression, table)| table.values_of(expression, dispatch))
-            .collect_vec();
-        let ((own, _own_memory), values) = tokio::try_join!(
-            totals_by_keys(tallies, matching, joined.own.clone()),
-            try_join_all(values)
-        )?;
-        let values: HashMap<_, _> =
-            wanted.iter().map(|it| it.0).zip(values.iter().map(|it| &*it.0)).collect();
-        let mut memory = dispatch.node.admission.allowance(Use::Counts);
+        let (dispatch, node) = (tallies.dispatch, tallies.dispatch.node);
+        let values = joined.tables.iter().map(|(at, it)| self.tables[*at].values_of(it, dispatch));
+        let values = try_join_all(values.collect_vec()).await?;
+        let mut _lists = Vec::new();
+        for ((at, _), (values, _)) in joined.tables.iter().zip(&values) {
+            let publish = || node.key_lists.publish(KeyList(values.classes.0.clone()));
+            let (name, held) = node.compute(values.classes.bytes() <= BRIEF_BYTES, publish).await?;
+            let fields = self.tables[*at].own_key[..].into();
+            joined
+                .own
+                .lookups
+                .push(Lookup { fields, list: NamedList::new(name, held.keys.clone()) });
+            _lists.push(held);
+        }
+        let (own, _own_memory) = totals_by_keys(tallies, matching, joined.own.clone()).await?;
+        let values = values.iter().map(|it| &*it.0).collect_vec();
+        let mut memory = node.admission.allowance(Use::Counts);
         let regroup = || {
             joined.totals(
                 &own,
@@ -65,27 +71,28 @@ impl Joins {
                 (AGGREGATE_GROUPS, &mut |bytes| memory.covers_growing(bytes)),
             )
         };
-        let totals = dispatch.node.compute(false, regroup).await?;
+        let totals = node.compute(false, regroup).await?;
         Ok((totals, memory.finish()?))
     }
 }
 
 impl Joined {
-    /// What an `expression` of the wider schema is for each key. It is kept for as long as the table has these rows.
+    /// What some `expressions` of the wider schema are for each key. It is kept for as long as the table has these rows.
     async fn values_of(
         &self,
-        expression: &Expression,
+        expressions: &[&Expression],
         asking: &Dispatch<'_>,
     ) -> Result<(Arc<JoinedValues>, Vec<Reservation>)> {
         let (node, mut source) = (asking.node, self.source.clone());
-        let expression = Expression { field: own_id(expression.field()), ..expression.clone() };
+        let own = |it: &&Expression| Expression { field: own_id(it.field()), ..(*it).clone() };
+        let expressions = expressions.iter().map(own).collect_vec();
         let rows = source.view.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
-        let question = (&source.table.name, rows, source.is_empty, &self.key, &expression);
+        let question = (&source.table.name, rows, source.is_empty, &self.key, &expressions);
         let key = (ObjectId::derived(("joined values", question)), 0);
         let values = match node.cache.value(key).and_then(|it| it.downcast::<JoinedValues>().ok()) {
             Some(kept) => kept,
             None => loop {
-                match Box::pin(self.find_values(&source, &expression, asking)).await {
+                match Box::pin(self.find_values(&source, &expressions, asking)).await {
                     Ok(values) => {
                         let values = Arc::new(values);
                         node.cache.keep_value(key, values.clone(), values.bytes());
@@ -105,34 +112,41 @@ impl Joined {
     async fn find_values(
         &self,
         source: &Source,
-        expression: &Expression,
+        expressions: &[Expression],
         asking: &Dispatch<'_>,
     ) -> Result<JoinedValues> {
-        let mut values = JoinedValues::default();
+        let (node, mut values) = (asking.node, ValuesByKey::default());
         if source.is_empty {
-            return Ok(values);
+            return Ok(values.finish(expressions.len())?);
         }
         let time = tokio::time::Instant::now()..asking.deadline;
-        let aside = Aside::new(asking.node, &source.view, time);
+        let aside = Aside::new(node, &source.view, time);
         let tallies = TallyCollector { dispatch: &aside.dispatch, directory: aside.directory() };
         // A key whose list is empty is in no group of the values, but is not one without a partner.
-        let is_list =
-            matches!(column_type(source.view.schema(), expression.field()), Some(Type::List(_)));
-        for value in [Some(expression)].into_iter().chain(is_list.then_some(None)) {
+        let is_list = |it: &Expression| {
+            matches!(column_type(source.view.schema(), it.field()), Some(Type::List(_)))
+        };
+        let keys_alone = expressions.iter().all(is_list).then_some(None);
+        let mut memory = node.admission.allowance(Use::Counts);
+        for (place, value) in (0..).zip(expressions.iter().map(Some).chain(keys_alone)) {
             let mut grouping = Grouping::default();
             grouping
                 .by
                 .extend(self.key.iter().copied().map(Expression::column).chain(value.cloned()));
             let matching = self.rows_where(Condition::Constant(true));
             let (groups, _memory) = totals_by_keys(tallies, matching, grouping).await?;
-            asking.node.compute(false, || values.add(&groups, self.key.len())).await;
+            node.compute(false, || values.add(&groups, self.key.len(), place)).await;
+            if !memory.covers(values.bytes()) {
+                break;
+            }
         }
+        let _memory = memory.finish()?;
         asking.absorb(aside.dispatch.finish().0);
-        Ok(values)
+        Ok(node.compute(false, || values.finish(expressions.len())).await?)
     }
 }
 
-/// The totals of a `grouping` that has a join's key, and so far more groups than an answer may.
+/// The totals of a `grouping` that has a join's key or its classes, and so may have far more groups than an answer may.
 async fn totals_by_keys(
     tallies: TallyCollector<'_>,
     matching: Matching,
@@ -159,8 +173,8 @@ async fn totals_by_keys(
     let sum = node.compute(false, || add_up(&mut memory)).await?;
     if sum.count() > JOINED_GROUPS {
         let cause = format!(
-            "to count by a joined column, the rows of both tables are grouped by the key, and form more \
-             than {JOINED_GROUPS} such groups: narrow the filter, or join a smaller table"
+            "to count by joined columns, their table is grouped by its key and the matching rows by their \
+             values, and either forms more than {JOINED_GROUPS} groups: narrow the filter, or join a smaller table"
         );
         return Err(ErrorCode::TooLarge.because(cause).into());
     }

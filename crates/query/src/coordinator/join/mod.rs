@@ -1,8 +1,8 @@
 //! `join`: the columns of other tables.
 //!
 //! A request is bound to a [`WideSchema`]. The index of the searched table knows none of the joined fields, so each
-//! use of them becomes one of the key: `conditions` makes lists of keys of its tests, `groups` counts by the key and
-//! then by what that stands for, and `rows` looks up the hits' partners.
+//! use of them becomes one of the key: `conditions` makes lists of keys of its tests, `groups` has the segments look
+//! up what each key stands for, and `rows` looks up the hits' partners.
 
 mod conditions;
 mod groups;
