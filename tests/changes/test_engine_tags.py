@@ -8,7 +8,7 @@ from changes import writer
 from changes.catalogs import NAME, ReadOnly, stop
 from changes.checks import index_folder, index_status, outcome, refusal
 from formats.histories import towels
-from harness import Service, eventually, kept_tag, known_bug
+from harness import Service, eventually, kept_tag
 
 PAPER = {"ref": "paper"}
 FIRST = "--index-location=s3://lake/first"
@@ -62,13 +62,21 @@ def test_it_is_kept_and_released_without_a_commit(own_service):
     assert table.refresh().metadata_location == metadata
 
 
-def test_a_released_name_does_not_block_the_drop(own_service):
-    _, lake, table = begin(own_service)
+@pytest.mark.parametrize("story", ["plain", "moved", "set by keep"])
+def test_a_name_blocks_the_drop_only_until_it_is_released(own_service, story):
+    """B440."""
+    _, lake, table = begin(own_service, commits=story == "set by keep")
     kept_tag(lake, table, "paper")
+    if story == "moved":
+        writer.append(table, pa.table({"notes": ["cup"]}))
+        tag(table)
+    elif story == "set by keep":
+        lake.lakepin("index", "commits", NAME, "off")
+    tag(table, "never-kept")
+    assert "kept snapshots paper:" in lake.lakepin("index", "drop", NAME, check=False).stderr
     lake.lakepin("keep", NAME, "paper", "--release")
-    dropped = lake.lakepin("index", "drop", NAME, check=False)
-    with known_bug("B440", "the kept snapshots paper"):
-        assert dropped.returncode == 0, dropped.stderr
+    lake.lakepin("index", "drop", NAME)
+    assert table.refresh().refs().keys() >= {"paper", "never-kept"}
 
 
 def test_a_node_gives_it_the_new_words_as_soon_as_it_is_kept_anew(own_service):

@@ -8,6 +8,7 @@ use lakepin_lake::{Catalog, Error as LakeError, TableName};
 use tokio::time::{Instant, sleep};
 
 use crate::commands::deciding::require_decision;
+use crate::commands::keep::noted_snapshot;
 use crate::commands::purging::purge_all;
 use crate::commands::stamping::{
     Parting, consenting, has_traces, ordered, remove_last_guard, stamp_stays, strip,
@@ -199,8 +200,8 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index, options: DropOptions) 
     }
 }
 
-/// Fails if a query on a tag is answered, or will be once it has a version. A later index serves nothing
-/// older than itself.
+/// Fails if a query on a tag is answered, or will be once it has a version or is back on the snapshot that
+/// its name is kept for. A later index serves nothing older than itself.
 async fn require_none_kept(catalog: &Catalog, index: &Index) -> Result<()> {
     let mut index = index.clone();
     // It must have every tag that the registry had confirmed.
@@ -214,11 +215,12 @@ async fn require_none_kept(catalog: &Catalog, index: &Index) -> Result<()> {
             )),
             false => error,
         })?;
-        if let Resolution::Root(_) | Resolution::NotIndexedYet(_) | Resolution::UnknownDefinition =
-            found
-        {
-            names.push(tag.name);
-        }
+        let is_kept = match found {
+            Resolution::Root(_) | Resolution::NotIndexedYet(_) => true,
+            Resolution::UnknownDefinition => noted_snapshot(&index, &tag.name).is_some(),
+            _ => false,
+        };
+        names.extend(is_kept.then_some(tag.name));
     }
     refuse_to_strand(names.iter().map(String::as_str))
 }

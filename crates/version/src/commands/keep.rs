@@ -383,7 +383,7 @@ async fn own_index(catalog: &Catalog, table: &Table) -> Result<Option<Index>> {
 }
 
 /// The snapshot of a note of `name` that has not been released.
-fn noted_snapshot(index: &Index, name: &str) -> Option<i64> {
+pub(super) fn noted_snapshot(index: &Index, name: &str) -> Option<i64> {
     let notes = index.registration.notes.tags.get(name)?.iter();
     let noted = notes.filter(|it| it.holds_by_name || it.is_kept).max_by_key(|it| it.is_kept);
     noted.map(|it| it.snapshot_id)
