@@ -97,6 +97,18 @@ def test_the_status_and_a_nodes_refusal_name_the_missing_choice(earlier):
     assert remedy not in "".join(index_status(lake, earlier.table)["warnings"])
 
 
+@pytest.mark.parametrize("earlier", ["bb048b95"], indirect=True)
+@pytest.mark.parametrize("choice", ["on", "off"])
+def test_bind_and_doctor_tell_of_a_choice_that_waits(earlier, choice):
+    """B520."""
+    with old_indexer(earlier.work):
+        earlier.choose(choice)
+        for command in [("doctor", TABLE), ("index", "bind", TABLE, "--add")]:
+            said = earlier.lake.lakepin(*command, check=False).stdout
+            assert f" {choice} once an indexer of this release has upgraded" in said
+            assert "makes no commits" not in said
+
+
 @pytest.mark.parametrize("choice", ["on", "off"])
 def test_a_choice_before_the_rollout_fails_no_query(earlier, choice):
     with old_indexer(earlier.work):

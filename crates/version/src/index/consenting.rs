@@ -179,12 +179,24 @@ impl Index {
         if !self.awaits_a_choice() {
             return Ok(());
         }
-        // A choice is about the table's engines, so a node's own address need not be bound for it.
-        let counts = |it: &str| it == self.address() || self.registration.binding.has_address(it);
-        match self.store.waiting_choice(counts).await? {
+        match self.waiting_choice().await? {
             Some(_) => Ok(()),
             None => Err(Error::Undecided(self.table.name.clone())),
         }
+    }
+
+    async fn waiting_choice(&self) -> Result<Option<Consent>> {
+        // A choice is about the table's engines, so a node's own address need not be bound for it.
+        let counts = |it: &str| it == self.address() || self.registration.binding.has_address(it);
+        self.store.waiting_choice(counts).await
+    }
+
+    /// `on` or `off`, if the operator has chosen that and it waits for the upgrade.
+    pub async fn noted_choice(&self) -> Result<Option<&'static str>> {
+        if self.registration.binding.commits != Consent::Unasked || !self.is_bound() {
+            return Ok(None);
+        }
+        Ok(self.waiting_choice().await?.map(|it| if it == Consent::Off { "off" } else { "on" }))
     }
 
     /// Why new indexers leave it as it is, if that is for want of a choice. They cannot store that as an error.

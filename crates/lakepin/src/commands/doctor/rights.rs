@@ -5,7 +5,7 @@ use lakepin_version::{Error, Index, Withheld};
 
 use super::catalog::UNPROTECTED;
 use super::{Check, Finding};
-use crate::commands::index::EXPIRY_REMEDY;
+use crate::commands::index::{EXPIRY_REMEDY, ONCE_UPGRADED};
 use crate::commands::shell_word;
 
 /// Indexers and nodes find tables by listing the catalog.
@@ -46,6 +46,9 @@ pub async fn commits(catalog: &Catalog, index: Option<&Index>) -> Option<Finding
         return Some(check.fault(error, remedy));
     }
     Some(match index.withheld() {
+        Some(_) if let Ok(Some(choice)) = index.noted_choice().await => {
+            check.ok(format!("{choice} {ONCE_UPGRADED}"))
+        }
         Some(Withheld::NoConsent) if index.has_stale_traces() => check.warning(
             "commits have ended, but the table still records the index, so `alter` and `drop` are refused",
             format!("run `lakepin index commits {name} on` or `off`"),

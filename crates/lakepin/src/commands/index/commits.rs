@@ -9,6 +9,7 @@ use crate::exit::usage;
 
 pub const EXPIRY_REMEDY: &str =
     "let expiry spare every snapshot that was the head in the last five minutes";
+pub const ONCE_UPGRADED: &str = "once an indexer of this release has upgraded the index";
 pub const GAP: &str = "the table's history has a gap, behind which an expiry by Iceberg before 1.10 would \
     delete live data files. Expire the snapshots behind it, and run this again";
 
@@ -85,10 +86,13 @@ pub fn last_guards_remedy(table: &TableName, is_indexed: bool) -> String {
     )
 }
 
-/// Says in two lines whether the table gets commits, and how to change that.
+/// Says whether the table gets commits, and how to change that.
 pub async fn announce_mode(catalog: &Catalog, index: &Index) {
     let (table, name) = (&index.table, shell_word(&index.table.name.to_string()));
     match index.withheld() {
+        Some(_) if let Ok(Some(choice)) = index.noted_choice().await => {
+            announce(format_args!("commits to {name} are {choice} {ONCE_UPGRADED}"));
+        }
         Some(Withheld::NoConsent) => {
             announce(format_args!("lakepin makes no commits to {name}, so {EXPIRY_REMEDY}"));
             let remedy = Withheld::NoConsent.remedy(&name);

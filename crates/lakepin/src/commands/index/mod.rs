@@ -19,7 +19,7 @@ use crate::exit::usage;
 use crate::settings::Settings;
 pub use binding::bind_command;
 use columns::{ColumnFlags, EditFlags};
-pub use commits::{EXPIRY_REMEDY, last_guards_remedy};
+pub use commits::{EXPIRY_REMEDY, ONCE_UPGRADED, last_guards_remedy};
 pub use dropping::announce_a_last_guard;
 pub use folders::unaccepted_move;
 pub use status::progress;
