@@ -188,7 +188,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B165](B165-a-clones-keep-is-owed-to-production.md): A clone's repeated keep is owed to production
 - [B190](B190-a-refused-release-removes-the-tag.md): A refused release had removed the tag
 - [B227](B227-search-keeps-a-lost-name-and-fails.md): `search --keep` set a lost name's tag and then failed
-- [B440](B440-a-released-name-blocks-the-drop.md): A released name still blocks `index drop` (**open**)
+- [B440](B440-a-released-name-blocks-the-drop.md): A released name still blocked `index drop`
 
 ## Schemas and alters
 
@@ -682,6 +682,7 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [B157](B157-as-of-after-an-upgrade.md): `as_of` was refused after an upgrade
 - [B162](B162-an-upgrade-refuses-a-tag.md): An upgrade refused a tag that was served before
 - [B179](B179-an-alter-during-the-upgrade-works-twice.md): An alter during the upgrade does its work twice
+- [B520](B520-a-waiting-choice-is-denied.md): `bind` and `doctor` denied a choice that waited for the upgrade
 
 ## The docs and the tests
 
@@ -695,3 +696,4 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [B222](B222-a-file-of-groups-records-no-query.md): The docs said that a Parquet file of groups records its query
 - [B231](B231-an-expected-failure-accepts-any-failure.md): An expected failure accepts nearly any failure
 - [B400](B400-one-missed-row-failed-a-history.md): One missed row could fail a history (a fault of the tests)
+- [B521](B521-a-hold-of-a-second-needs-a-quick-machine.md): The upheavals' last step needed a quick machine (a fault of the test)

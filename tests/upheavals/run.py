@@ -80,8 +80,9 @@ class Run:
     def ask_after_clean_up(self):
         """Neither a cache nor an indexer may make up for a file that the index has lost."""
         self.end_indexers()
-        # On REST, pins go only soon after a commit.
-        self.table.write(self.rng)
+        # On REST, pins go only soon after a commit. One that needed a pin itself could be served
+        # only within half a hold of setting that, which a busy machine may never manage.
+        self.table.append()
         self.service.start_indexer(0, LAKEPIN_HOLD_SECONDS="1")
         eventually(lambda: pins(self.table.load()) == {self.table.heads.last})
         writer.expire(self.table.load())
