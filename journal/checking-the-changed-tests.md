@@ -114,3 +114,14 @@ A model that did not write it read three later changes. A history's recall now c
 The assertion after `commits on` is exact at both of its steps, under a hold of an hour so that the pin cannot lapse. The test of `--follow` now waits for each round's output, and asserts what it did.
 
 The protocol's simulation failed once, when its thread had been starved for a minute. The library dates a rollback by the wall clock, and refused the simulated file as older than its own log. The simulation now dates that entry too. No seed, bound or fault changed. Nobody else has read that change, and the starvation was not reproduced.
+
+## The last four changes
+
+A model that wrote none of them read these before the release.
+
+| Change | Verdict |
+|---|---|
+| `the_same_holds_with_every_stream` is an expected failure again | As strict as bb048b95's test of that cluster, which was one too. It says nothing of how many streams miss, so only the fifty streams that must pass guard against a worse p99. If stream 1,976 stops missing, it can take ten minutes to find the next |
+| The protocol's simulation dates a rollback by its own clock | No invariant or schedule changed. But it also moved the last entry of the snapshot log when `main` was only removed, which no engine does. That is mended |
+| The sandbox's expiry lets `main` move | It cannot take what an append or a compaction needs: the head that it saw stays, and it chooses the files from the table as its commit left it. After a rollback to one of its victims, the library refuses to build the metadata, which a test now shows. A REST server might remove the branch instead, so there `main` must stand still again |
+| The history's rule on recall ([B400](bugs/B400-one-missed-row-failed-a-history.md)) | The same for first pages of ten hits or more, which the promise is about, and for `exact`. Looser, on purpose, for a small sample of shorter pages: a kind fails at 11 missed rows, where two wrong pages of one hit were enough. Stricter for all short pages together. Left as it is |

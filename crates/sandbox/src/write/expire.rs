@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{MAIN_BRANCH, ManifestFile, ManifestList, SnapshotRef};
 use iceberg::{TableRequirement, TableUpdate};
-use lakepin_lake::Table;
+use lakepin_lake::{Catalog, Table};
 use serde_json::json;
 
 use super::TableWriter;
@@ -55,15 +55,7 @@ impl TableWriter {
             if expired.is_empty() {
                 return Ok((table, expired, failed_attempts));
             }
-            // Writers only move `main` to new snapshots, and do so too often for a large table's expiry.
-            let others = table.refs.iter().filter(|(name, _)| *name != MAIN_BRANCH);
-            let unmoved = others.map(|(name, named)| TableRequirement::RefSnapshotIdMatch {
-                r#ref: name.clone(),
-                snapshot_id: Some(named.snapshot_id),
-            });
-            let snapshot_ids = expired.iter().map(|snapshot| snapshot.snapshot_id()).collect();
-            let updates = vec![TableUpdate::RemoveSnapshots { snapshot_ids }];
-            match self.generated.catalog.commit(&table, unmoved.collect(), updates).await {
+            match remove(&self.generated.catalog, &table, &expired).await {
                 Ok(table) => return Ok((table, expired, failed_attempts)),
                 Err(error) if error.is_transient() && failed_attempts + 1 < MAX_ATTEMPTS => {
                     failed_attempts += 1;
@@ -106,6 +98,27 @@ impl TableWriter {
         }
         Ok(unused)
     }
+}
+
+/// Commits the removal of snapshots that `table` showed as `expired`.
+pub(super) async fn remove(
+    catalog: &Catalog,
+    table: &Table,
+    expired: &[SnapshotRef],
+) -> lakepin_lake::Result<Table> {
+    // Writers move `main` too often for a large table's expiry. If it has gone back to one of these, we
+    // cannot build the new metadata, but a server would remove the branch.
+    let may_move = |name: &str| name == MAIN_BRANCH && catalog.has_races();
+    let unmoved = table.refs.iter().filter(|(name, _)| !may_move(name)).map(|(name, named)| {
+        TableRequirement::RefSnapshotIdMatch {
+            r#ref: name.clone(),
+            snapshot_id: Some(named.snapshot_id),
+        }
+    });
+    let snapshot_ids = expired.iter().map(|snapshot| snapshot.snapshot_id()).collect();
+    catalog
+        .commit(table, unmoved.collect(), vec![TableUpdate::RemoveSnapshots { snapshot_ids }])
+        .await
 }
 
 /// By location, the manifests of `snapshots`, each with the number of those that have it.

@@ -3,11 +3,12 @@ use std::collections::BTreeMap;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use iceberg::TableUpdate;
-use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::spec::{MAIN_BRANCH, SnapshotReference, SnapshotRetention};
 use itertools::Itertools;
 use parquet::basic::{Encoding, PageType};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
+use super::expire::remove;
 use crate::table::{GeneratedTable, read_columns};
 use crate::testing::TestLake;
 
@@ -102,6 +103,31 @@ async fn expiry_deletes_files_unless_a_tag_needs_them() {
     lake.write("--expire --retain 0s").await;
     assert_eq!(data_files(), 1);
     assert_eq!(rows_of(&generated, head_id(&generated).await).await.len(), 600);
+}
+
+#[tokio::test]
+async fn an_expiry_goes_on_after_an_append_but_not_after_a_rollback_to_its_victim() {
+    let lake = TestLake::new();
+    lake.write("--rows 600 --dimensions 5").await;
+    let generated = lake.open().await;
+    let first = generated.load().await.unwrap().metadata.current_snapshot().unwrap().clone();
+    lake.write("--relabel").await;
+    let (stale, victims) = (generated.load().await.unwrap(), [first.clone()]);
+    let set_head = async |id| {
+        let reference = SnapshotReference::new(id, SnapshotRetention::branch(None, None, None));
+        let update = TableUpdate::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference };
+        generated.catalog.commit(&stale, vec![], vec![update]).await.unwrap();
+    };
+
+    set_head(first.snapshot_id()).await;
+    remove(&generated.catalog, &stale, &victims).await.map(drop).unwrap_err();
+    assert_eq!(rows_of(&generated, head_id(&generated).await).await.len(), 600);
+
+    set_head(stale.metadata.current_snapshot_id().unwrap()).await;
+    lake.write("--rate 10000 --commit-every 10ms --duration 50ms").await;
+    let after = remove(&generated.catalog, &stale, &victims).await.unwrap();
+    assert!(after.metadata.snapshot_by_id(first.snapshot_id()).is_none());
+    assert_eq!(rows_of(&generated, head_id(&generated).await).await.len(), 1100);
 }
 
 /// PyIceberg 0.12 on pyarrow 27 wrote a dictionary of 2,176,264 bytes, two pages that used it, and

@@ -237,7 +237,9 @@ impl World {
             let mut json = serde_json::to_value(&lake.metadata).unwrap();
             let at = serde_json::Value::from(epoch_ms + lake.commits as i64);
             // The library dates a rollback by the wall clock, and refuses a file that is a minute older.
-            let is_by_wall_clock = !adds_snapshot && head != lake.metadata.current_snapshot_id();
+            let has_another_head =
+                lake.metadata.current_snapshot_id().is_some_and(|it| head != Some(it));
+            let is_by_wall_clock = has_another_head && !adds_snapshot;
             let log = json.get_mut("snapshot-log").and_then(|log| log.as_array_mut());
             if let Some(entry) = log.and_then(|log| log.last_mut()).filter(|_| is_by_wall_clock) {
                 entry["timestamp-ms"] = at.clone();
