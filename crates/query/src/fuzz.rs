@@ -122,6 +122,8 @@ fn roots_and_file_lists() {
         coming_cells: Vec::new(),
         coming_runs: Vec::new(),
         defaults: None,
+        segment_slots: lakepin_version::Slots::default().after(&[(object.id, 9)]),
+        run_slots: Default::default(),
         declared_as_written: Default::default(),
         key_runs: vec![vec![another(); 2]],
     };

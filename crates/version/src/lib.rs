@@ -64,6 +64,7 @@ pub use stored::registry::{Binding, Life, Registration, Registry};
 pub use stored::root::{
     Coming, LedgerRun, Root, RunEntry, SegmentEntry, SegmentVectors, SnapshotInfo, Strays, as_json,
 };
+pub use stored::slots::{Slot, Slots};
 pub use stored::state::{IndexState, IndexerError};
 pub use stored::supplement::Supplement;
 pub use stored::tag_notes::TagNote;

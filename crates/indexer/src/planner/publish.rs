@@ -66,15 +66,18 @@ impl Releaser<'_> {
             self.publisher.await_turn().await;
             let mut versions = self.take_servable(&mut waiting, &mut fresh).await;
             let mut rider = rider.or_else(|| older.try_recv().ok());
-            let current = versions.iter().rfind(|one| one.was_head).map(|one| one.root.clone());
+            let head = versions.iter().rfind(|one| one.was_head);
+            let current = head.and_then(|one| successor(served.as_ref(), one.root.clone()));
             let has_older = rider.is_some() || versions.iter().any(|one| !one.was_head);
-            let current = current.filter(|root| Some(root) != served.as_ref());
             versions.splice(..0, rider.iter_mut().flat_map(|older| older.versions.drain(..)));
             batches.extend(versions.iter().flat_map(|one| one.batches.clone()));
 
             if current.is_some() || has_older {
                 let is_too_late = || current.iter().any(|it| self.publisher.is_too_late_for(it));
-                let after = match self.commit(versions, current.as_ref(), replaces).await {
+                let after = match self
+                    .commit(versions, current.as_ref(), served.as_ref(), replaces)
+                    .await
+                {
                     // The later versions still hold, and rest on these batches.
                     Err(Error::Outdated(_)) if is_too_late() => continue,
                     after => after?,
@@ -111,7 +114,7 @@ impl Releaser<'_> {
         let may_stay =
             |it: &Root| self.publisher.may_serve(it) && self.site.state().error.is_none();
         let root = served.as_ref().and_then(|it| self.announcer.announcement(it)).filter(may_stay);
-        let Some(root) = root else { return Ok(()) };
+        let Some(root) = root.and_then(|it| successor(served.as_ref(), it)) else { return Ok(()) };
         let current = Some(&root);
         let publication = Publication { current, replaces: *replaces, older: &[], repaired: &[] };
         match self.send(publication).await {
@@ -157,6 +160,7 @@ impl Releaser<'_> {
         &self,
         versions: Vec<Sealed>,
         current: Option<&Root>,
+        served: Option<&Root>,
         replaces: Option<ObjectRef>,
     ) -> Result<IndexState> {
         let (mut older, started) = (Vec::<(Root, _)>::new(), Instant::now());
@@ -168,7 +172,8 @@ impl Releaser<'_> {
         }
         older.retain(|(root, _)| current.is_none_or(|current| !is_alike(current, root)));
         let repaired: Vec<_> = older.iter().filter_map(|(_, repairs)| *repairs).collect();
-        let older: Vec<_> = older.into_iter().map(|(root, _)| root).collect();
+        let mut older: Vec<_> = older.into_iter().map(|(root, _)| root).collect();
+        older.iter_mut().for_each(|root| root.take_slots_after(served.or(current)));
         let publication = Publication { current, replaces, older: &older, repaired: &repaired };
         let published = self.send(publication).await;
         if let Err(VersionError::Collected(objects)) = &published {
@@ -184,6 +189,19 @@ impl Releaser<'_> {
         metrics::counter!("lakepin_versions_published_total").increment(versions);
         Ok(state)
     }
+}
+
+/// `root` with the slots that follow from the `served` version's, unless it is that version.
+fn successor(served: Option<&Root>, mut root: Root) -> Option<Root> {
+    if let Some(served) = served {
+        root.segment_slots.clone_from(&served.segment_slots);
+        root.run_slots.clone_from(&served.run_slots);
+        if root == *served {
+            return None;
+        }
+    }
+    root.take_slots_after(served);
+    Some(root)
 }
 
 fn is_alike(one: &Root, other: &Root) -> bool {

@@ -135,6 +135,26 @@ async fn small_segments_merge_and_mostly_dead_ones_are_rewritten() {
     sizes_become(&writer, &[(30, 30)]).await;
 }
 
+/// H453.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_keeps_its_slot_whichever_planner_publishes_the_next_version() {
+    let lake = Lake::new().await;
+    let mut writer = lake.table("t").await;
+    let indexer = lake.indexer().await;
+    writer.append(0..1000).await;
+    writer.checked_head().await;
+    writer.append(1000..1020).await;
+    let before = writer.checked_head().await.segment_slots;
+    indexer.stop().await;
+    let _indexer = lake.indexer().await;
+    writer.append(1020..1030).await;
+    let root = writer.checked_head().await;
+    let slots = &root.segment_slots;
+    assert_eq!((slots.founding, &slots.list[..2]), (1, &before.list[..]));
+    let slot_of = |id| slots.by_part()[id];
+    assert_eq!(segment_ids(&root).iter().map(slot_of).collect::<Vec<_>>(), [0, 1, 2]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn segments_may_be_capped_below_the_size_of_a_file() {
     let lake = Lake::new().await;

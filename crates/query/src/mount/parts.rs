@@ -7,9 +7,9 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::Members;
-use lakepin_serving::placement::Placement;
+use lakepin_serving::placement::{Lineup, Placement};
 use lakepin_serving::spread::Spread;
-use lakepin_version::{Root, RunEntry, SegmentEntry};
+use lakepin_version::{Root, RunEntry, SegmentEntry, Slots};
 use parking_lot::Mutex;
 
 use super::recent::Recent;
@@ -40,6 +40,7 @@ pub enum Part {
 pub(super) struct PlacedParts {
     pub list: Vec<Part>,
     pub recent: Recent,
+    lineup: Lineup,
     placement: Mutex<Option<Arc<Placement>>>,
 }
 
@@ -65,7 +66,14 @@ impl PlacedParts {
                 segments.into_iter().map(Part::Segment).collect()
             }
         };
-        Self { recent: Recent::new(list.len()), list, placement: Mutex::default() }
+        let slots = match kind.placed_like() {
+            PartKind::Segment if !list.is_empty() => &root.segment_slots,
+            PartKind::Run if !list.is_empty() => &root.run_slots,
+            _ => &Slots::default(),
+        };
+        let weights = list.iter().map(|part| (part.id(), part.weight())).collect_vec();
+        let lineup = lineup(slots, &weights);
+        Self { recent: Recent::new(list.len()), list, lineup, placement: Mutex::default() }
     }
 
     pub fn placement(
@@ -77,16 +85,19 @@ impl PlacedParts {
         let mut placement = self.placement.lock();
         // Only its own knows who has begun to copy the parts that no served version has.
         let own = placement.take_if(|placement| !Arc::ptr_eq(placement.members(), members));
-        let place = || {
-            let weights = self.list.iter().map(|part| (part.id(), part.weight()));
-            Arc::new(Placement::on(
-                spread(),
-                &weights.collect_vec(),
-                own.or_else(previous).as_deref(),
-            ))
-        };
+        let place =
+            || Arc::new(Placement::on(spread(), &self.lineup, own.or_else(previous).as_deref()));
         placement.get_or_insert_with(place).clone()
     }
+}
+
+/// The `parts` in their stored `slots`. Stripes have none, and nor has any part of an earlier format.
+fn lineup(slots: &Slots, parts: &[(ObjectId, u64)]) -> Lineup {
+    let slot_of = slots.by_part();
+    let in_slots = parts.iter().map(|(id, _)| Some((*id, *slot_of.get(id)?))).collect();
+    let Some(parts) = in_slots else { return Lineup::of(parts) };
+    let founding = slots.founding;
+    Lineup { slots: slots.list.iter().map(|it| (it.name, it.size)).collect(), founding, parts }
 }
 
 impl Part {
@@ -94,7 +105,7 @@ impl Part {
         Self::Run { outline: run.outline, body: run.body, supplements: run.supplements.clone() }
     }
 
-    /// The name that decides its owners.
+    /// The name under which it is placed.
     pub fn id(&self) -> ObjectId {
         match self {
             Self::Segment(entry) => entry.segment.id,
@@ -196,3 +207,6 @@ impl Part {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

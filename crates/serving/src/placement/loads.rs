@@ -1,4 +1,4 @@
-//! Chooses each part's owners by their ranks, within a bound on each node's load.
+//! Chooses each slot's owners by their ranks, within a bound on each node's load.
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -11,8 +11,13 @@ use super::{Nodes, OWNERS};
 /// How far above the mean a node's load may rise before a part passes it over. Less slack balances
 /// better, but moves more parts when the members change.
 const LOAD_SLACK: f64 = 1.03;
-/// The bound on a node's load follows only this many leading bits of the total weight.
+/// The bound on a node's load follows only this many leading bits of the founding slots' weight.
 const TOTAL_BITS: u32 = 5;
+/// A later slot may exceed the bound by its own size for each so many nodes. Without that, a node that
+/// comes or goes would move most of them. On few nodes that is little, and the balance matters more.
+const NODES_FOR_LEEWAY: f64 = 20.0;
+/// It may do so by at most this many times its size.
+const MOST_LEEWAY: f64 = 2.0;
 
 /// What the parts that are placed so far weigh on each node.
 pub(super) struct Loads<'a> {
@@ -21,6 +26,8 @@ pub(super) struct Loads<'a> {
     sides: Vec<Side>,
     /// One node's even share of one copy of all parts.
     share: f64,
+    /// How far the next part may exceed the bound.
+    leeway: f64,
     unplaced: f64,
     held: Vec<f64>,
     /// What each node is the first owner of.
@@ -30,8 +37,9 @@ pub(super) struct Loads<'a> {
 }
 
 impl<'a> Loads<'a> {
+    /// Those before any slot is placed. The founding slots have this `total` weight.
     pub fn new(members: &'a Members, total: u64) -> Self {
-        // The total is rounded up by at most a sixteenth, so most new parts leave the bound as it was.
+        // The total is rounded up by at most a sixteenth, so that parts without stored slots seldom change the bound.
         let step = 1 << total.max(1).ilog2().saturating_sub(TOTAL_BITS - 1);
         let (unplaced, nodes) = (total.next_multiple_of(step) as f64, members.nodes().len());
         let (held, led) = (vec![0.0; nodes], vec![0.0; nodes]);
@@ -44,13 +52,22 @@ impl<'a> Loads<'a> {
             zones,
             inherited: spans_zones.then(HashMap::default),
             share: unplaced / nodes as f64,
+            leeway: 0.0,
             unplaced,
             held,
             led,
         }
     }
 
-    /// Chooses the owners of the next part.
+    /// Raises the bound for a slot after the founding ones, which brings the weight so far to `total`.
+    pub fn make_room(&mut self, total: f64, weight: f64) {
+        let nodes = self.held.len() as f64;
+        self.share = total / nodes;
+        self.leeway = weight * f64::min(nodes / NODES_FOR_LEEWAY, MOST_LEEWAY);
+        self.unplaced = weight + self.leeway * nodes;
+    }
+
+    /// Chooses the owners of the next slot.
     pub fn assign(&mut self, id: ObjectId, weight: f64, ranking: &[u32]) -> Nodes<OWNERS> {
         match &self.inherited {
             Some(_) => self.assign_across_zones(id, weight, ranking),
@@ -60,7 +77,7 @@ impl<'a> Loads<'a> {
 
     /// The load up to which a node has room: half the part must fit under the bound, or the node be empty.
     fn bound(&self, shares: f64, weight: f64) -> f64 {
-        f64::max(LOAD_SLACK * (self.share * shares) - weight / 2.0, 0.0)
+        f64::max(LOAD_SLACK * (self.share * shares) + self.leeway - weight / 2.0, 0.0)
     }
 
     /// Shares each zone's parts evenly among the second owners in the others. By chance alone, a zone's

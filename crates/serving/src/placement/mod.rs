@@ -1,7 +1,7 @@
 //! Which nodes own each part of an index, and which others may have a copy.
 //!
-//! Owners follow from the members and the parts alone, so every node computes the same ones. A part
-//! goes to the nodes that rank highest for it, unless earlier parts have filled them. This is
+//! Owners follow from the members and the [`Lineup`] alone, so every node computes the same ones. A part's slot
+//! goes to the nodes that rank highest for it, unless earlier slots have filled them. This is
 //! rendezvous hashing with bounded loads. The two owners lie in different zones, and on different
 //! [`sides`] of the table's home. They take turns, so both are always warm.
 //!
@@ -9,6 +9,7 @@
 //! parts among themselves. So the lost nodes keep their places until some node joins or begins to leave,
 //! and others only stand in for them.
 
+mod lineup;
 mod loads;
 mod sides;
 #[cfg(test)]
@@ -25,13 +26,14 @@ use crate::owners::LONGEST_ROUTE;
 pub use crate::owners::OWNERS;
 use crate::routing::{Routes, Turn};
 use crate::spread::Spread;
+pub use lineup::Lineup;
 use loads::Loads;
 
 /// A route always has this many of the nodes that rank highest for its part, if it has room.
 const STAND_INS: usize = 4;
 /// When a whole route has failed, the nodes down to this rank are asked.
 const FURTHEST_RANK: usize = 16;
-/// This many of the highest-ranking nodes are remembered for each part. When all of them are full,
+/// This many of the highest-ranking nodes are remembered for each slot. When all of them are full,
 /// the others are ranked too.
 const RANKING_LENGTH: usize = 8;
 
@@ -43,6 +45,7 @@ pub struct Placement {
     spread: Arc<Spread>,
     /// Its home.
     members: Arc<Members>,
+    slots: Vec<Slot>,
     parts: Vec<Placed>,
     /// The parts on the seats of a group, if there are groups.
     on_seats: Option<Box<Self>>,
@@ -51,9 +54,16 @@ pub struct Placement {
     is_starting: bool,
 }
 
+struct Slot {
+    name: ObjectId,
+    ranking: Nodes<RANKING_LENGTH>,
+    /// Its owners, if no node has been lost.
+    assigned: Nodes<OWNERS>,
+}
+
 struct Placed {
     id: ObjectId,
-    ranking: Nodes<RANKING_LENGTH>,
+    slot: usize,
     /// The owners, then the former owners from the latest back, then the nodes that rank highest.
     route: Nodes<LONGEST_ROUTE>,
     /// How many at the start of the route are or were owners.
@@ -98,21 +108,20 @@ impl Placed {
 }
 
 impl Placement {
-    /// Places `parts`, each with its weight. List the long-lived ones first, since a change of the
-    /// members or of the later parts then leaves them where they are.
+    /// Places the parts of a `lineup`.
     ///
     /// The `previous` placement names the former owners, which are still warm, and those that outlive a loss.
-    /// On the same members it also saves ranking its parts again, which takes time for each node.
+    /// On the same members it also saves ranking its slots again, which takes time for each node.
     /// A part that it lacks takes the owners from before the present nodes began to join and leave.
-    pub fn on(spread: Arc<Spread>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+    pub fn on(spread: Arc<Spread>, lineup: &Lineup, previous: Option<&Self>) -> Self {
         let members = spread.home();
         let known: HashMap<_, _> =
             previous.iter().flat_map(|it| &it.parts).map(|part| (part.id, part)).collect();
         let before = previous.map_or(members, |previous| &previous.members);
         let are_same_members = before.ranks_like(members);
-        let has_new_parts = parts.iter().any(|(id, _)| !known.contains_key(id));
+        let has_new_parts = lineup.parts.iter().any(|(id, _)| !known.contains_key(id));
         let established = has_new_parts.then(|| spread.established()).flatten();
-        let established = established.map(|spread| Self::on(spread, parts, None));
+        let established = established.map(|spread| Self::on(spread, lineup, None));
         let change =
             previous.map_or(MemberChange::Other, |it| MemberChange::between(&it.spread, &spread));
         let before_loss = previous.and_then(|previous| match change {
@@ -121,7 +130,7 @@ impl Placement {
             MemberChange::Other => None,
         });
         let before_loss =
-            before_loss.map(|it| Box::new(Self::on(it.spread.clone(), parts, Some(it))));
+            before_loss.map(|it| Box::new(Self::on(it.spread.clone(), lineup, Some(it))));
         // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
         let still_warm = |nodes: &[u32], then: &Arc<Members>| -> Nodes<LONGEST_ROUTE> {
             let index = |node: &u32| match are_same_members && Arc::ptr_eq(then, before) {
@@ -131,13 +140,10 @@ impl Placement {
             let is_warm = |node: &usize| members.profile(*node).stage != LifeStage::Joining;
             nodes.iter().filter_map(index).filter(is_warm).map(|node| node as u32).collect()
         };
-        let mut loads = Loads::new(members, parts.iter().map(|(_, weight)| *weight).sum());
-        let place = |(index, &(id, weight)): (usize, &(ObjectId, u64))| {
-            let known = known.get(&id);
-            let ranking = match known {
-                Some(known) if are_same_members => known.ranking.clone(),
-                _ => members.ranking(id, RANKING_LENGTH).map(|node| node as u32).collect(),
-            };
+        let ranked = previous.filter(|_| are_same_members).map_or(&[][..], |it| &it.slots);
+        let (slots, loads) = assign_slots(members, lineup, ranked);
+        let place = |(index, &(id, slot)): (usize, &(ObjectId, usize))| {
+            let (known, ranking) = (known.get(&id), &slots[slot].ranking);
             let staying = before_loss.as_ref().map(|it| {
                 let route = &it.parts[index].route;
                 let mut owners = still_warm(&route[..OWNERS.min(route.len())], &it.members);
@@ -147,7 +153,7 @@ impl Placement {
             });
             let survivors = staying.as_ref().map(Nodes::len);
             let mut route = staying.unwrap_or_default();
-            let mut assigned = loads.assign(id, weight.max(1) as f64, &ranking);
+            let mut assigned = slots[slot].assigned.clone();
             assigned.sort_by_key(|node| loads.clashes(*node, &route));
             extend(&mut route, assigned.iter().copied(), OWNERS);
             let is_whole = spread.holds_two_copies() && survivors.is_none_or(|it| it == OWNERS);
@@ -161,18 +167,16 @@ impl Placement {
             let ever_owners = route.len();
             let others = ranking.iter().take(STAND_INS).chain(&assigned);
             extend(&mut route, others.copied(), LONGEST_ROUTE);
-            Placed { id, ranking, route, ever_owners, survivors, second_turn }
+            Placed { id, slot, route, ever_owners, survivors, second_turn }
         };
         let on_seats = spread.has_groups().then(|| {
-            Box::new(Self::new(
-                spread.seats(),
-                parts,
-                previous.and_then(|it| it.on_seats.as_deref()),
-            ))
+            let previous = previous.and_then(|it| it.on_seats.as_deref());
+            Box::new(Self::on(Spread::whole(spread.seats()), lineup, previous))
         });
         Self {
             members: members.clone(),
-            parts: parts.iter().enumerate().map(place).collect(),
+            parts: lineup.parts.iter().enumerate().map(place).collect(),
+            slots,
             on_seats,
             before_loss,
             is_starting: !spread.members().is_serving(),
@@ -180,9 +184,9 @@ impl Placement {
         }
     }
 
-    /// The same on all the `members`.
+    /// The same on all the `members`, for `parts` that have weights and no slots.
     pub fn new(members: &Arc<Members>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
-        Self::on(Spread::whole(members), parts, previous)
+        Self::on(Spread::whole(members), &Lineup::of(parts), previous)
     }
 
     /// The members for which it was made.
@@ -263,7 +267,8 @@ impl Routes for Placement {
     /// Former owners may not, since they follow from one node's history. One that was cut off has
     /// owned everything.
     fn may_read(&self, item: u32, node: NodeId) -> bool {
-        let Placed { route, ranking, .. } = &self.parts[item as usize];
+        let Placed { route, slot, .. } = &self.parts[item as usize];
+        let ranking = &self.slots[*slot].ranking;
         let mut agreed = route.iter().take(OWNERS).chain(ranking.iter().take(STAND_INS));
         agreed.any(|other| self.members.node(*other as usize) == node)
     }
@@ -283,9 +288,34 @@ impl Routes for Placement {
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {
         let has_had_its_turn =
             |node: &NodeId| self.may_read(item, *node) && self.rank_of(*node, item).is_some();
-        let ranked = self.members.ranking(self.id(item), FURTHEST_RANK);
+        let name = self.slots[self.parts[item as usize].slot].name;
+        let ranked = self.members.ranking(name, FURTHEST_RANK);
         ranked.map(|node| self.members.nodes()[node]).filter(|it| !has_had_its_turn(it)).collect()
     }
+}
+
+/// Chooses the owners of each slot in turn. Those that are `ranked` on the same members keep their rankings.
+fn assign_slots<'a>(
+    members: &'a Members,
+    lineup: &Lineup,
+    ranked: &[Slot],
+) -> (Vec<Slot>, Loads<'a>) {
+    let rankings: HashMap<_, _> = ranked.iter().map(|slot| (slot.name, &slot.ranking)).collect();
+    let founding = lineup.slots.iter().take(lineup.founding);
+    let (mut loads, mut total) = (Loads::new(members, founding.map(|(_, size)| *size).sum()), 0.0);
+    let assign = |(index, &(name, size)): (usize, &(ObjectId, u64))| {
+        let ranking = match rankings.get(&name) {
+            Some(ranking) => Nodes::clone(ranking),
+            None => members.ranking(name, RANKING_LENGTH).map(|node| node as u32).collect(),
+        };
+        let weight = size.max(1) as f64;
+        total += weight;
+        if index >= lineup.founding {
+            loads.make_room(total, weight);
+        }
+        Slot { name, assigned: loads.assign(name, weight, &ranking), ranking }
+    };
+    (lineup.slots.iter().enumerate().map(assign).collect(), loads)
 }
 
 /// The rounds that ask the second of these `owners` first. A node that is joining has no turn.

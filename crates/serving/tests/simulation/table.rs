@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{Members, NodeId};
-use lakepin_serving::placement::Placement;
+use lakepin_serving::placement::{Lineup, Placement};
 use lakepin_serving::routing::Routes;
 use lakepin_serving::spread::Spread;
 
@@ -140,7 +140,8 @@ impl Table {
             let parts = segments.iter().map(part).collect_vec();
             let spread =
                 Spread::new(members, ObjectId::derived(0), parts.iter().map(|it| it.1).sum(), None);
-            let placement = Placement::on(spread, &parts, previous.map(|it| &it.placement));
+            let placement =
+                Placement::on(spread, &Lineup::of(&parts), previous.map(|it| &it.placement));
             let mut shares = vec![
                 Vec::new();
                 members.iter().map(|(node, _)| index(node) + 1).max().unwrap_or(0)

@@ -16,6 +16,7 @@ pub(crate) mod log;
 pub(crate) mod notes;
 pub(crate) mod registry;
 pub(crate) mod root;
+pub(crate) mod slots;
 pub(crate) mod state;
 pub(crate) mod supplement;
 pub(crate) mod tag_notes;

@@ -1,6 +1,7 @@
 //! A version's root.
 
 mod format4;
+mod format5;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use crate::stored::definition::defaults::Defaults;
 use crate::stored::entry::{ColumnsDigest, VersionEntry};
 use crate::stored::file_list::{FileEntry, FileList, FileListRef};
 use crate::stored::folders::Folders;
+use crate::stored::slots::Slots;
 use crate::stored::supplement::{self, Supplement};
 
 const MAX_ANCESTORS: usize = 128;
@@ -86,14 +88,21 @@ pub struct Root {
     pub declared_as_written: Option<Columns>,
     /// The columns of queries that name none. In an earlier format they are the first that it has.
     pub defaults: Option<Defaults>,
+    /// The slots of its segments, the announced ones included. An earlier format has none.
+    pub segment_slots: Slots,
+    /// The same for its runs.
+    pub run_slots: Slots,
 }
 
 impl ObjectKind for Root {
     const NAME: &str = "root";
-    const FORMAT: u32 = 5;
+    const FORMAT: u32 = 7;
 
-    fn from_earlier(_format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
-        from_bytes::<format4::Root>(header)?.try_into()
+    fn from_earlier(format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
+        match format {
+            4 => from_bytes::<format4::Root>(header)?.try_into(),
+            _ => from_bytes::<format5::Root>(header).map(Self::from),
+        }
     }
 }
 
@@ -256,6 +265,8 @@ impl Root {
             cells: Vec::new(),
             coming_cells: Vec::new(),
             coming_runs: Vec::new(),
+            segment_slots: Slots::default(),
+            run_slots: Slots::default(),
             defaults: Some(definition.defaults_served(
                 metadata,
                 written_with,
@@ -267,6 +278,17 @@ impl Root {
                 metadata.current_schema(),
             )),
         })
+    }
+
+    /// Gives its segments and runs their slots, so that those of the `served` version keep their owners.
+    pub fn take_slots_after(&mut self, served: Option<&Self>) {
+        let segments = self.segments.iter().chain(self.coming.iter().map(|it| &it.merged));
+        let segments = segments.map(|it| (it.segment.id, it.rows.into())).collect_vec();
+        let runs = self.runs.iter().chain(&self.coming_runs);
+        let runs = runs.map(|it| (it.body.id, it.body.size())).collect_vec();
+        let none = Slots::default();
+        self.segment_slots = served.map_or(&none, |it| &it.segment_slots).after(&segments);
+        self.run_slots = served.map_or(&none, |it| &it.run_slots).after(&runs);
     }
 
     /// The root as a new object.

@@ -114,6 +114,8 @@ impl TryFrom<Root> for super::Root {
             coming_runs: Vec::new(),
             declared_as_written: old.declared_as_written,
             defaults: None,
+            segment_slots: Default::default(),
+            run_slots: Default::default(),
         })
     }
 }
