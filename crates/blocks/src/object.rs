@@ -1,5 +1,6 @@
 //! The layout of an object: blocks that each end in a checksum, the last of them a header.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::hash::Hash;
 use std::ops::Range;
@@ -16,8 +17,23 @@ use crate::{Error, Result};
 const CHECKSUM_BYTES: usize = 4;
 
 /// The name of an immutable object. It is never reused, so nothing cached under it goes stale.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ObjectId(pub [u8; 16]);
+
+/// The order of the bytes, without the call to the C library that comparing arrays takes.
+impl Ord for ObjectId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for ObjectId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl ObjectId {
     /// A name that no other object has.

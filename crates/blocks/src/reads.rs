@@ -19,6 +19,8 @@ use crate::{
 
 /// A read from the page cache costs as much as copying this much more.
 const READ_COST_BYTES: u64 = 8 << 10;
+/// No more hints wait to be weighed, which bounds their memory.
+const MOST_HINTS: usize = 4096;
 
 /// Hands out the blocks that need no wait, and remembers the others for the next wave.
 ///
@@ -28,6 +30,8 @@ pub struct Reads {
     cache: Arc<dyn Cache>,
     fetched: RwLock<BTreeMap<CacheKey, Bytes>>,
     wanted: Mutex<Vec<(ObjectId, Block)>>,
+    /// The disk mostly has all that is missed, and then nobody need ask whether it has these.
+    hinted: Mutex<Vec<(ObjectId, Block)>>,
     /// The missed blocks that the disk holds.
     on_disk: Mutex<Vec<(ObjectId, Block)>>,
     damaged: OnceLock<ObjectId>,
@@ -40,6 +44,7 @@ impl Reads {
             cache,
             fetched: RwLock::default(),
             wanted: Mutex::default(),
+            hinted: Mutex::default(),
             on_disk: Mutex::default(),
             damaged: OnceLock::new(),
         }
@@ -148,9 +153,19 @@ impl Reads {
     /// Adds a block to the next wave, should there be one, because a later step may need it. A hint
     /// may span several adjacent blocks.
     pub fn hint(&self, object: ObjectId, block: Block) {
-        if !self.cache.holds(object, block.range()) {
-            self.wanted.lock().push((object, block));
+        let mut hinted = self.hinted.lock();
+        hinted.push((object, block));
+        if hinted.len() >= MOST_HINTS {
+            drop(hinted);
+            self.weigh_hints();
         }
+    }
+
+    /// Keeps those of the hints that the disk lacks.
+    fn weigh_hints(&self) {
+        let mut hinted = std::mem::take(&mut *self.hinted.lock());
+        hinted.retain(|(object, block)| !self.cache.holds(*object, block.range()));
+        self.wanted.lock().append(&mut hinted);
     }
 
     /// Adds a block to the disk's next wave, if one is due, and tells whether that took it.
@@ -188,6 +203,7 @@ impl Reads {
 
     /// The same as single blocks, each once and in order.
     pub fn take_wanted(&self) -> Vec<(ObjectId, Block)> {
+        self.weigh_hints();
         let mut wanted = std::mem::take(&mut *self.wanted.lock());
         wanted.append(&mut self.on_disk.lock());
         wanted.retain(|(object, block)| self.fetched(*object, block.range()).is_none());
@@ -270,8 +286,8 @@ impl Reads {
 
     fn fetched(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
         let fetched = self.fetched.read();
-        let (&(_, start), bytes) =
-            fetched.range((object, 0)..=(object, range.start)).next_back()?;
+        let nearest = fetched.range(..=(object, range.start)).next_back();
+        let (&(_, start), bytes) = nearest.filter(|((of, _), _)| *of == object)?;
         let within = (range.start - start) as usize..(range.end - start) as usize;
         (within.end <= bytes.len()).then(|| bytes.slice(within))
     }

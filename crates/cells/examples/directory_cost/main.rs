@@ -248,7 +248,6 @@ fn main() {
     };
     numbers.par_iter().filter(has_sets).for_each(|number| _ = run(*number));
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build().unwrap();
-    eprintln!("GO"); // TRACE
     let outcomes: Vec<_> = pool.install(|| numbers.into_par_iter().map(run).collect());
     report::print(&world, &outcomes);
 }

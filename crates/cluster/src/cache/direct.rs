@@ -9,10 +9,7 @@ use io_uring::{IoUring, opcode, types};
 use itertools::Itertools;
 
 use super::extents::PAGE_BYTES;
-use super::reading::{BATCH_PLACES, DiskRead};
-
-/// Longer reads are few, or are meant to fill the page cache.
-const MOST_BYTES: usize = 32 << 10;
+use super::reading::{BATCH_PLACES, DiskRead, SHORT_READ_BYTES};
 
 thread_local! {
     /// None where io_uring is forbidden, as in many containers.
@@ -37,7 +34,8 @@ impl DirectFile {
 
     /// Does as many of the short reads of `batch` as it can.
     pub fn read(&self, batch: &mut [DiskRead]) {
-        let mut short = batch.iter_mut().filter(|read| read.room.len() <= MOST_BYTES).collect_vec();
+        let mut short =
+            batch.iter_mut().filter(|read| read.room.len() <= SHORT_READ_BYTES).collect_vec();
         RING.with_borrow_mut(|ring| {
             ring.iter_mut().for_each(|ring| ring.read(&self.0, &mut short))
         });

@@ -6,7 +6,7 @@ use super::clustering::MAX_CELL_ROWS;
 use super::codes::Coarse;
 use super::floats::quantise_combination;
 use super::query::{Lever, ROUNDING, SegmentsQuery, Visit};
-use super::simd::{FlatRows, masked_sums, vectorised};
+use super::simd::{FlatRows, masked_sums, sign_bits, vectorised};
 use crate::prefetch;
 
 /// A row's floor lies this many deviations of its signs' error below its estimate.
@@ -108,7 +108,8 @@ impl SignsScratch {
         let [best, lowest] = estimate(terms, sums, gains, errors);
         let bar = ((cut + drift - base) / (lever * unit)) as f32 + SLACK;
         if lowest <= bar {
-            for at in ones(within(gains, errors, terms.of_error, bar)) {
+            let (gains, errors) = (&self.gains, &self.errors);
+            for at in ones(within([gains, errors], count, terms.of_error, bar)) {
                 let score = base + f64::from(gains[at]) * lever * unit;
                 let error = f64::from(errors[at]) * unit * deviations;
                 let floor = match rounding > 0.0 {
@@ -148,21 +149,37 @@ impl SignsScratch {
 }
 
 /// The places of the set bits of some `words`, ascending.
-fn ones(words: [u32; MAX_CELL_ROWS / 32]) -> impl Iterator<Item = usize> {
-    (0..).step_by(32).zip(words).flat_map(|(first, word)| {
-        let rests = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
-        rests.take_while(|word| *word != 0).map(move |word| first + word.trailing_zeros() as usize)
+#[inline(always)]
+fn ones(words: [u64; MAX_CELL_ROWS / 64]) -> impl Iterator<Item = usize> {
+    let (mut place, mut word) = (0, words[0]);
+    std::iter::from_fn(move || {
+        while word == 0 {
+            place += 1;
+            word = *words.get(place)?;
+        }
+        let bit = word.trailing_zeros() as usize;
+        word &= word - 1;
+        Some(64 * place + bit)
     })
 }
 
 vectorised! {
-    /// A bit for each row whose gain may be within the `bar`.
-    fn within(gains: &[f32], errors: &[f32], of_error: f32, bar: f32) -> [u32; MAX_CELL_ROWS / 32] {
-        let mut words = [0; MAX_CELL_ROWS / 32];
-        for (word, gains, errors) in itertools::izip!(&mut words, gains.chunks(32), errors.chunks(32)) {
-            for (bit, (gain, error)) in gains.iter().zip(errors).enumerate() {
-                *word |= u32::from(gain - of_error * error <= bar) << bit;
+    /// A bit for each of the first `count` rows whose gain may be within the `bar`. Whole words take no branch.
+    fn within(
+        [gains, errors]: [&[f32; MAX_CELL_ROWS]; 2],
+        count: usize,
+        of_error: f32,
+        bar: f32,
+    ) -> [u64; MAX_CELL_ROWS / 64] {
+        let mut words = [0; MAX_CELL_ROWS / 64];
+        let rows = gains.as_chunks::<32>().0.iter().zip(errors.as_chunks::<32>().0);
+        for (half, (gains, errors)) in rows.take(count.div_ceil(32)).enumerate() {
+            let mut signs = [0.0; 32];
+            for row in 0..32 {
+                signs[row] = if gains[row] - of_error * errors[row] <= bar { -0.0 } else { 0.0 };
             }
+            let own = u32::MAX >> (32 * (half + 1)).saturating_sub(count);
+            words[half / 2] |= u64::from(sign_bits(&signs) & own) << (half % 2 * 32);
         }
         words
     }
@@ -186,5 +203,23 @@ vectorised! {
             lowest = lowest.min(ordered(*gain - terms.of_error * *error));
         }
         [best, lowest].map(|bits| f32::from_bits(ordered(f32::from_bits(bits as u32)) as u32))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rows_within_a_bar_are_those_of_a_plain_test() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for count in 0..=MAX_CELL_ROWS {
+            let mut value = |_| if rng.u8(..20) == 0 { f32::NAN } else { f32::from(rng.i8(-4..4)) };
+            let (gains, errors) =
+                (std::array::from_fn(&mut value), std::array::from_fn(&mut value));
+            let bar = value(0);
+            let plain = (0..count).filter(|&row| gains[row] - 0.5 * errors[row] <= bar);
+            assert!(ones(within([&gains, &errors], count, 0.5, bar)).eq(plain));
+        }
     }
 }
