@@ -135,6 +135,7 @@ An entry whose code has been deleted says so under its title.
 | [events-at-the-peak](events-at-the-peak.md) | Faults and an overload at a measured peak, and many nodes at 800 queries a second | Current |
 | [users-rates](users-rates.md) | 800 queries and 200,000 new rows a second on one machine, beside bb048b95 | Current |
 | [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
+| [slots](slots.md) | Owners that growth, merges and deletes leave alone | Current |
 | [handovers](handovers.md) | Zones, and nodes that join and leave | Partly replaced by [taking-turns](taking-turns.md) |
 | [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
 | [after-a-lost-zone](after-a-lost-zone.md) | What the survivors of a lost zone do to themselves, and a backlog that is announced | Partly replaced by [taking-turns](taking-turns.md) |

@@ -67,5 +67,6 @@ Snapshot, manifest, data file, tag and branch mean what they do in Iceberg. The 
 | [Planner](../docs/architecture.md#a-commit) | The indexer that turns one table's commits into tasks and publishes its versions. |
 | [Reference mix](../docs/performance.md) | The blend of query kinds that the benchmarks send. |
 | [Round](../docs/architecture.md#a-query) | A set of calls that a coordinator sends to other nodes in parallel. |
+| [Slot](slots.md) | Room in a root for one segment or run, or a few smaller ones. Nodes choose owners for it, and it outlives its parts. |
 | [Watcher](../docs/architecture.md#freshness) | One of the three query nodes that poll the catalog and the state file for the others. |
 | [Wave](cold-query.md#all-stages) | A batch of reads that are sent in parallel, so that it takes as long as its slowest read. |

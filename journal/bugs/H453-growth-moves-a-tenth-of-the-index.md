@@ -1,4 +1,4 @@
-# H453: growth moves a tenth of the index at once (open)
+# H453: growth moves a tenth of the index at once
 
 **Found by** [the second run on a billion rows](../billion-at-the-users-rates.md#the-second-run).
 
@@ -9,6 +9,7 @@
 
 **Tried.** [A bound that follows only the earlier parts](../billion-at-the-users-rates.md#a-placement-that-growth-never-moves) moves nothing on growth, but far more when an old segment goes or a node leaves.
 
-**A likely fix** stores each segment's slot in the root, and lets a later segment reuse it.
+**Fix.** The root stores [slots](../slots.md), which outlive their segments, and a new slot's owners depend only on those before it. Runs had the same bound, and have slots too. The price is [H540](H540-a-change-of-members-moves-more-of-a-grown-table.md).
 
-**Test.** It has none.
+**Tests.** Those in `crates/query/src/mount/parts/tests.rs` take a billion rows on 32 nodes through 800 versions, and no segment may move. One of them shows that the same check fails without the earlier version's slots.
+`a_segment_keeps_its_slot_whichever_planner_publishes_the_next_version` in `crates/indexer/tests/indexer/changes.rs` holds the planner to them.

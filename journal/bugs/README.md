@@ -463,8 +463,9 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H450](H450-slow-hosts-breed-third-copies.md): Slow hosts kept all nodes making third copies
 - [H451](H451-a-commit-while-a-cluster-shrinks.md): A commit went ahead cold while a cluster shrank to its home
 - [H452](H452-one-freak-cell-costs-seconds.md): One freak cell sent a query through a billion rows
-- [H453](H453-growth-moves-a-tenth-of-the-index.md): Growth moves a tenth of the index at once (**open**)
+- [H453](H453-growth-moves-a-tenth-of-the-index.md): Growth moves a tenth of the index at once
 - [H454](H454-a-lost-zone-at-a-billion-rows.md): A lost zone collapses the service at a billion rows (**open**)
+- [H540](H540-a-change-of-members-moves-more-of-a-grown-table.md): A change of members moves more of a table that has grown (**open**)
 - [B8](B8-dead-planner-and-unready-nodes.md): All nodes were unready after an outage of the store, and a wanted version waited for a dead planner
 - [B25](B25-idle-table-kept-the-disk.md): An idle table kept the disk from one in use
 - [B27](B27-status-hides-refusal.md): The status of a refused table showed no error

@@ -53,6 +53,16 @@ impl Table {
             .collect()
     }
 
+    fn check_leaving(&self) {
+        let before = self.owners(0..NODES);
+        let moved_without = |gone| {
+            let owners = self.owners((0..NODES).filter(|node| *node != gone));
+            self.shares(&owners, |id, owner| !before[&id].contains(&owner))
+        };
+        let moved = (0..NODES).map(moved_without).sum::<f64>() / f64::from(NODES);
+        assert!(moved < 7.0, "a node that leaves moves {moved} shares");
+    }
+
     /// The rows of the copies that `counts` picks, in a node's even shares.
     fn shares(&self, owners: &Owners, counts: impl Fn(ObjectId, NodeId) -> bool) -> f64 {
         let copies = |id: &ObjectId| owners[id].iter().filter(|node| counts(*id, **node)).count();
@@ -73,19 +83,18 @@ fn check(upkeep: impl Fn(&mut Table, u32)) {
             table.slots = table.slots.after(&table.segments);
             let owners = table.owners(0..NODES);
             let has_moved = |(id, now): &(&_, &Vec<_>)| before.get(id).is_some_and(|it| it != *now);
-            assert_eq!(owners.iter().filter(has_moved).count(), 0, "in version {version}");
+            assert_eq!(
+                owners.iter().filter(has_moved).count(),
+                0,
+                "segments moved in version {version}"
+            );
             for node in (0..NODES).filter(|_| version % 25 == 0) {
                 let held = table.shares(&owners, |_, owner| owner.0.port() == node);
                 assert!(held < 1.15, "{held} shares in version {version}");
             }
             before = owners;
         }
-        let moved_without = |gone| {
-            let owners = table.owners((0..NODES).filter(|node| *node != gone));
-            table.shares(&owners, |id, owner| !before[&id].contains(&owner))
-        };
-        let moved = (0..NODES).map(moved_without).sum::<f64>() / f64::from(NODES);
-        assert!(moved < 7.0, "a node that leaves moves {moved} shares");
+        table.check_leaving();
     }
 }
 
@@ -107,4 +116,21 @@ fn rewriting_old_segments_moves_no_other() {
             table.add(rows / 3..rows / 2);
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "segments moved")]
+fn without_the_slots_of_the_version_before_they_do() {
+    check(|table, _| table.slots = Slots::default());
+}
+
+#[test]
+#[should_panic(expected = "a node that leaves moves")] // H540 is open.
+fn a_node_that_leaves_moves_no_more_of_a_table_that_grew_from_nothing() {
+    let mut table = Table { segments: Vec::new(), slots: Slots::default(), ..Table::new(0) };
+    for _ in 0..500 {
+        table.add(1_300_000..1_500_000);
+        table.slots = table.slots.after(&table.segments);
+    }
+    table.check_leaving();
 }
