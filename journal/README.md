@@ -19,6 +19,7 @@ An entry whose code has been deleted says so under its title.
 | [same-hits-for-less](same-hits-for-less.md) | Kernels for AVX2, the limits of the memory, and what an uncovered segment costs | Current |
 | [growth-of-a-search](growth-of-a-search.md) | The exponent of each kind of work from 10M to 100M rows, and recall with many shards | Current |
 | [marks-at-scale](marks-at-scale.md) | Who paid for the marks at a billion rows, batched probes, and the copies of a stripe | Current |
+| [joined-marks-and-reads](joined-marks-and-reads.md) | A level's marks side by side in memory, and neighbouring blocks in one read | Current |
 | [lists-and-probes-at-a-billion](lists-and-probes-at-a-billion.md) | Labels for `<>`, one forecast for all stripes, the deep probe, and why the stages were not halved | Current |
 | [prompts-on-long-vectors](prompts-on-long-vectors.md) | The recall of prompts at 768 dimensions, by the table's size | Current |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |

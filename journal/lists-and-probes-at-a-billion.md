@@ -101,5 +101,5 @@ A bare loop here took 6 to 7 ns a line in runs of six lines, which is a list of 
 
 The same typical list takes 3.5 ms on a quiet core here, 5 to 8 on a busy one, and 10 to 17 on the real machines. That last factor was not traced. Part of it is the first use of a word's sets in 48 shards.
 
-- A stripe's eight shards have the same keys, so an owner could keep each key's marks side by side. By that loop and arithmetic, probes would take about 45% less and find the same. A level would have to be mounted as a whole.
+- A stripe's eight shards have the same keys, so an owner could keep each key's marks side by side. By that loop and arithmetic, probes would take about 45% less and find the same. [That is built since](joined-marks-and-reads.md).
 - The stopping rule expects 5 to 10% of a typical query's hits behind its first scan in many searches. Yet with ten times the allowed loss, typical queries lost at most 0.3% more at 72M. A better estimate would save a third of their cells and five calls.
