@@ -139,3 +139,14 @@ In a profile of one stripe's owner at 800 a second, the busy time went to lists 
 | Lists and probes | 35 CPU ms, nine times their limit | [Their entry](lists-and-probes-at-a-billion.md) says what failed |
 | A scan calls most nodes | 31.5 calls in 1.4 rounds, where a side has 16 nodes | Give each node's parts only a few second owners, so that passing it over adds few calls |
 | Hosts that withhold half of a node's time | At 800 a second, one such node's own queries had a p99 of 3.3 s, and over 1% of another's failed. Most nodes had 700 to 850 ms | Let such a node hand its queries to a peer |
+
+## The third run
+
+It asks the same question on the same kind of cluster, after [H453's](bugs/H453-growth-moves-a-tenth-of-the-index.md) and [H454's](bugs/H454-a-lost-zone-at-a-billion-rows.md) fixes and two cuts of a query's cost. The build is that of `scripts/build-profiled`.
+These predictions were written before it.
+
+| What | Predicted |
+|---|---|
+| CPU ms a query, without and with ingest | 50 and 58 |
+| 800 a second with ingest | Under 0.2% fail, with a p99 of 700 ms |
+| The same without a zone | A tenth fail, since the survivors are then full |
