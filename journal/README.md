@@ -174,6 +174,7 @@ An entry whose code has been deleted says so under its title.
 | [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
 | [checking-0.5.0](checking-0.5.0.md) | The independent check of every promise, with Spark as the writer and the truth | Current |
 | [checking-the-fixes](checking-the-fixes.md) | What testers found in the fixes of bfd5146d's bugs, and what is unchecked | Current |
+| [checking-three-changes-of-the-search](checking-three-changes-of-the-search.md) | New shapes of data against the hasty look, the forecast and the deep probe | Current |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | An independent reading of the tests that changed with the consent, kept names and turns | A record of findings |
 | [checking-the-consent](checking-the-consent.md) | A model tester's runs of the upgrade, and of both modes of commits | A record of findings |
 | [checking-the-consent-again](checking-the-consent-again.md) | A second such check, and one of lists, `since`, samples and windows | A record of findings |

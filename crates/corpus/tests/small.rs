@@ -158,7 +158,7 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (264_000, 2190, 4.9));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (326_000, 2830, 5.4));
 }
 
 /// W143.
@@ -173,6 +173,13 @@ fn episodes_that_start_alike() {
 fn a_larger_spread_refutes_the_curve_where_one_cell_may_not() {
     let flags = "--rows=1000000 --seed=302 --queries=40 --rule=hasty_look=0";
     hold_with(flags, "resets", "^new$", (435_000, 4060, 6.3));
+}
+
+/// W580, by the same rule.
+#[test]
+fn a_lean_towards_the_scene_that_refutes_nothing_lengthens_the_tail() {
+    let flags = "--rows=3000000 --seed=8103 --queries=60 --ranker=cheapest --rule=hasty_look=0";
+    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (910_000, 7400, 8.7));
 }
 
 /// W191.

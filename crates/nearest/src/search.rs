@@ -13,7 +13,8 @@
 //! on cells that the ranking would not have chosen: a *spread* from all depths of the table, and those whose marks
 //! lean towards the query's scene. The larger a table, the likelier is a freak among those, and the more a failed test
 //! costs. So where the closer look would take far longer than the search so far, one cell refutes nothing. If it is of the
-//! spread, the test is repeated on a larger one.
+//! spread, the test is repeated on a larger one. A probe finds few of the cells that lean towards the scene. So even one
+//! that refutes nothing gives the curve a longer tail, if it leans far enough to matter.
 //!
 //! The *closer look* stands in for the curve where that fails its test. It stands in for the marks where segments
 //! have none, where it takes less time than the probes that are needed, and where no probe would do. It ranks by their
@@ -93,6 +94,8 @@ pub struct Search {
     spread: Vec<CellId>,
     /// Whether that test has been repeated on more cells.
     is_second_spread: bool,
+    /// Whether a mark has led to a cell that leans towards the query's scene, and far enough to matter.
+    has_seen_lean: bool,
     work: SearchWork,
 }
 
@@ -137,6 +140,7 @@ impl Search {
             marks,
             spread,
             is_second_spread,
+            has_seen_lean: false,
             work,
         };
         if limit > 0 {
@@ -317,7 +321,7 @@ impl Search {
         {
             return Some(step);
         }
-        let (leads, verdict) =
+        let (leads, mut verdict) =
             (self.leads(evidence.cut), self.ranking.judge(&evidence, &self.rule));
         if !leads.is_empty() {
             // Leads can make a long scan needless, so only a short one goes with them.
@@ -332,6 +336,10 @@ impl Search {
             && let Some(step) = self.test_curve(&evidence)
         {
             return Some(step);
+        }
+        if self.has_seen_lean && evidence.causes == Causes::Chance {
+            let evidence = Evidence { causes: Causes::Recurrence, ..evidence };
+            verdict = self.ranking.judge(&evidence, &self.rule);
         }
         if verdict == NextMove::Stop {
             if let Some(step) = self.follow_marks(evidence.cut) {
@@ -393,10 +401,11 @@ impl Search {
         let spread = spread.sorted_by(f64::total_cmp).collect_vec();
         let fails_without =
             |freaks| chance_of_all(spread.iter().copied().skip(freaks), self.spread.len()) < least;
-        let to_scene = leaning.iter().filter(|it| it.1 < least && trail.leans_to_scene(it.0));
+        let to_scene = leaning.iter().filter(|it| trail.leans_to_scene(it.0)).collect_vec();
+        self.has_seen_lean |= !to_scene.is_empty();
         let spent = cost::scan(self.ranking.effort, self.work.cells as usize);
         let freaks = usize::from(!self.look_beats(self.rule.hasty_look * spent));
-        if to_scene.count() > freaks
+        if to_scene.iter().filter(|it| it.1 < least).count() > freaks
             || fails_without(if self.is_second_spread { SECOND_TEST / 3 } else { freaks })
         {
             return Some(self.look(self.ranking.open.clone()));

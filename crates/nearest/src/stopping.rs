@@ -82,7 +82,7 @@ pub(crate) struct Evidence {
 pub(crate) enum Causes {
     /// Mere chance, as the directory's marks show.
     Chance,
-    /// Chance and things that recur, as those marks show.
+    /// Chance and things that recur, such as the query's scene in others, as those marks show.
     Recurrence,
     /// No marks tell.
     Unknown,

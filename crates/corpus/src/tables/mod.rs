@@ -71,6 +71,7 @@ pub fn table(
         "rare-homes-30" => stations::homes(short, 30, 0.1),
         "glimpses" => stations::glimpses(short, 0.2, 0.35),
         "rare-glimpses" => stations::glimpses(short, 0.02, 0.5),
+        "faint-glimpses" => stations::glimpses(short, 0.5, 0.3),
         "drifts" => stations::drifts(short, 0.5),
         "rare-drifts" => stations::drifts(short, 0.1),
         "two-models" => readings::two_models(size),
