@@ -19,8 +19,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-import runner
-from deployment import (
+from common import runner
+from common.deployment import (
     DISK_SHARE,
     MEMORY_SHARE,
     SLOW,
@@ -32,7 +32,7 @@ from deployment import (
     flags,
     free_address,
     is_ready,
-    pinned,
+    on_cores,
     say,
 )
 
@@ -137,7 +137,7 @@ class Cluster(Deployment):
             )
             # A release without zones ignores the variable, but would refuse the flag.
             self.variables = self.keys | {"LAKEPIN_ZONE": str(number % ZONES)}
-            with pinned(self.cores_of(number)):
+            with on_cores(self.cores_of(number)):
                 command = [str(self.lakepin), "serve", self.table[1], *settings]
                 process = self.start(f"node-{number}", command, "query")
             self.running[number] = Node(self.url(number), process)
@@ -186,7 +186,7 @@ def paused(cluster: Cluster, seconds: int) -> None:
 
 def slowed(cluster: Cluster, seconds: int) -> None:
     cluster.phase("a node is 3 times slower")
-    with pinned(cluster.cores_of(1)):
+    with on_cores(cluster.cores_of(1)):
         neighbour = cluster.start("neighbour", [sys.executable, "-c", NEIGHBOUR], "none")
     cluster.last(seconds)
     if neighbour.poll() is not None:

@@ -6,8 +6,15 @@ import json
 import statistics
 import subprocess
 
-import runner
-from deployment import Deployment, Json, cpu_seconds, cpu_seconds_when_idle, peak_memory_bytes, say
+from common import runner
+from common.deployment import (
+    Deployment,
+    Json,
+    cpu_seconds,
+    cpu_seconds_when_idle,
+    peak_memory_bytes,
+    say,
+)
 
 MIN_RECALL = 0.95
 LATER_WARM_UP_S = 2

@@ -5,11 +5,9 @@ machine's limits. Run it at two sizes, ten times apart: what a query costs shoul
 import argparse
 import time
 
-import kernel_counts
-import limits
-import runner
-import stages
-from deployment import Deployment, Json, say
+from common import runner
+from common.deployment import Deployment, Json, say
+from costs import kernel_counts, limits, stages
 
 KIND_S = 4
 

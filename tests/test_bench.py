@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 from harness.processes import LAKEPIN, REPOSITORY
 
+RUN = [sys.executable, REPOSITORY / "bench" / "run.py"]
+
 
 def test_the_reference_benchmark_finds_no_wrong_answer_during_ingest(tmp_path):
     out = tmp_path / "result.jsonl"
@@ -39,7 +41,7 @@ def test_features_are_timed_before_and_after_deletes(table, tmp_path):
         "--warm-up=0",
         "--nodes=1",
     ]
-    script = [sys.executable, REPOSITORY / "bench" / "features.py", LAKEPIN, "--cache-scale=200"]
+    script = [*RUN, "features", LAKEPIN, "--cache-scale=200"]
     environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
     subprocess.run([*script, *shape, *plan, f"--out={out}"], check=True, env=environment)
 
@@ -52,7 +54,7 @@ def test_mining_is_timed_through_every_interface_and_beside_the_mix(tmp_path):
     out = tmp_path / "result.jsonl"
     table = ["--rows=20000", "--dimensions=32", f"--data={tmp_path / 'data'}", "--cache-scale=200"]
     plan = ["--limit=500", "--window", "--rounds=1", "--rate=20", "--warm-up=0", "--seconds=1"]
-    script = [sys.executable, REPOSITORY / "bench" / "mine.py", LAKEPIN, "--nodes=1", "--check=2"]
+    script = [*RUN, "mine", LAKEPIN, "--nodes=1", "--check=2"]
     environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
     subprocess.run([*script, *table, *plan, f"--out={out}"], check=True, env=environment)
 
@@ -64,7 +66,7 @@ def test_mining_is_timed_through_every_interface_and_beside_the_mix(tmp_path):
 def test_the_recall_benchmark_saves_queries_whose_answers_are_exact(tmp_path):
     out = tmp_path / "result.jsonl"
     case = ["--cases=cuts:l2:shuffled", "--rows=20000", "--dimensions=16", "--queries=10"]
-    script = [sys.executable, REPOSITORY / "bench" / "recall.py", LAKEPIN, "--kinds=new row"]
+    script = [*RUN, "recall", LAKEPIN, "--kinds=new row"]
     subprocess.run([*script, *case, f"--save={tmp_path}", f"--out={out}"], check=True)
 
     assert len(out.read_text().splitlines()) == 7
@@ -86,7 +88,7 @@ def test_the_recall_benchmark_saves_queries_whose_answers_are_exact(tmp_path):
 def test_a_large_lake_is_kept_up_with(condition, tmp_path):
     """The script itself fails if the table's rows are miscounted in the end."""
     name, *shape = condition.split()
-    script = [sys.executable, REPOSITORY / "bench" / "large_lake.py", name, LAKEPIN]
+    script = [*RUN, "large_lake", name, LAKEPIN]
     out, plan = tmp_path / "result.jsonl", ["--seconds=2", "--single-commits=1", "--threads=2"]
     subprocess.run([*script, *shape, *plan, f"--out={out}"], check=True)
 
@@ -96,7 +98,7 @@ def test_a_large_lake_is_kept_up_with(condition, tmp_path):
 
 def test_each_kind_of_commit_is_followed_in_a_table_of_many_files():
     """This script too fails if the rows are miscounted."""
-    script = [sys.executable, REPOSITORY / "bench" / "many_files.py", LAKEPIN]
+    script = [*RUN, "many_files", LAKEPIN]
     shape = ["--files=5000", "--new-files=5", "--new-file-rows=10"]
     plan = ["--seconds=2", "--indexers=1", "--stores=1", "--threads=1", "--nodes=1"]
     subprocess.run([*script, *shape, *plan], check=True)
@@ -107,7 +109,7 @@ def test_greedy_clients_and_store_faults_leave_the_answers_right(tmp_path):
     table = ["--rows=20000", "--dimensions=8", f"--data={tmp_path / 'data'}", "--cache-scale=200"]
     load = ["--rate=30", "--warm-up=0", "--seconds=2", "--check=5", "--connections=4", "--uncapped"]
     conditions = ["--conditions", "export", "facets", "stalls", "twice", "--peak=15"]
-    script = [sys.executable, REPOSITORY / "bench" / "overload.py", LAKEPIN, "--nodes=2"]
+    script = [*RUN, "overload", LAKEPIN, "--nodes=2"]
     subprocess.run([*script, *table, *load, *conditions, f"--out={out}"], check=True)
 
     results = json.loads(out.read_text())["conditions"].values()
@@ -119,7 +121,7 @@ def test_greedy_clients_and_store_faults_leave_the_answers_right(tmp_path):
 @pytest.mark.own_cores(4)
 def test_the_row_fetch_of_a_fleets_table_is_timed(condition: str, tmp_path: Path) -> None:
     name, *shape = condition.split()
-    script = [sys.executable, REPOSITORY / "bench" / "fleet_table.py", name, LAKEPIN, *shape]
+    script = [*RUN, "fleet_table", name, LAKEPIN, *shape]
     out = tmp_path / "result.jsonl"
     subprocess.run([*script, "--rows=50000", "--seconds=1", "--rate=5", f"--out={out}"], check=True)
     assert json.loads(out.read_text())["queries"]["failed"] == 0

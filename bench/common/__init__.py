@@ -1,0 +1,1 @@
+"""What all benchmarks share: their options, and the processes that they start."""

@@ -1,0 +1,1 @@
+"""What a query costs, beside the limits of the machine."""

@@ -1,0 +1,1 @@
+"""Each feature alone, through each interface."""

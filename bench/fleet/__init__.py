@@ -1,0 +1,1 @@
+"""The target load on several machines."""

@@ -1,0 +1,1 @@
+"""Recall on data that is hard for a vector index."""
