@@ -50,10 +50,10 @@ Such a store of one core gave under 5 MB a second, and most of its time went to 
 ### What it showed
 
 - **A window steers by the least of eight delays, so it cannot see one slow store among many.** That suits S3, whose keys are not tied to one machine, and not this stand-in. The sandbox's writers and scanners now finish their files in order, which leaves few of their requests at any one store.
-- **When every build of an indexer waits for that store, the indexer takes it for an outage.** All its builds then fail, and their work is lost. That is the rest of [H73](bugs/README.md), and it is not fixed.
+- **When every build of an indexer waits for that store, the indexer takes it for an outage.** All its builds then fail, and their work is lost. That is the rest of [H73](bugs/H73-indexers-do-not-back-off.md), and it is not fixed.
 - The rehearsal on one machine had two equal stores, and so could show neither. The first attempt had recorded the first cause, and the window was wrongly believed to have removed it.
 
-Another attempt needs a store whose pace is not that of its worst machine: a real S3, or two copies of each key.
+Another attempt with such small files needs a store whose pace is not that of its worst machine: a real S3, or two copies of each key.
 
 ## Four billion rows instead
 
@@ -68,3 +68,47 @@ The index needs 54 query machines of 4 cores, by the manual's rule for disks. Th
 | 800 queries a second with ingest | Under 1% fail, with a p99 of 1 s |
 | The same without a zone | Under a tenth fail |
 | The lowest recall of a kind | 0.96 |
+
+### What it gave
+
+It ran a plain release build of 4657fe70 for 44 minutes, which took about 250 core-hours. Five of 80 stores were left out beforehand, since their hosts took 7 to 16% of a busy core. Every figure is one run.
+**The index and its directory were built with no help, and the answers were right. But a query costs so much that the nodes bear only about a tenth of the user's rate.**
+
+| Phase | Limit | Half, 90% and the last, s | Programs | Kernel | Disk | Host | Idle | Why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Writing 1.1 TB | 125 s | 188, 195, 208 | 51% | 12% | 0% | 10% | 27% | It had the last share |
+| The first indexing | 130 s | 234, 235, 235 | 35% | 19% | 0% | 8% | 37% | It was no slower |
+| The directory, while nodes copy | Not counted | 352, 378, 419 | 20% | 20% | 0% | 12% | 48% | Eight rounds of the tree took 16 to 54 s each, one after another |
+| The rest of the copies | Not counted | 16, 66, 75 | 3% | 9% | 0% | 7% | 82% | Not found |
+| The full scan | Not counted | 180, 233, 264 | 48% | 14% | 0% | 9% | 29% | It had the last share |
+
+The shares are of the query machines' cores. The limits are the busy time of those cores. With large files a store gave 65 to 77 MB a second, which is three times what it gave with small ones. The index took 391 GB, in 1,000 segments and nine stripes.
+
+| Load | Failed | Median, ms | CPU ms | Predicted |
+|---|---|---|---|---|
+| `typical-values` alone, 50 a second for 4 s | None | p99 522 | 366, and 202 by their explanations | |
+| `typical-like` alone, likewise | None | p99 776 | 448, and 242 | |
+| The mix, 200 a second for 10 s, just after the copies | 23% | | 729 for each one sent | |
+| The mix, 800 a second for 20 s | 59% | | | Under 1% |
+| The mix, 60 a second with ingest, for 100 s | 6.5% | 375 | 1,819 an answer | 110 |
+| Then without a zone, for 40 s | 38% | 3,612 | 1,929 | Under a tenth |
+
+The ingest had 180 appends, 29 relabellings, five compactions and two expiries. Commits were searchable after 4.7 s at the median and 15 s at the p99.
+
+A full scan checked 439 answers of the last two lines, and none was wrong. The mean recall was 0.985. `broad-filter` had 0.954 in 24 answers, and `vector-new` had 0.917 in only six.
+So those two were sent again, with a deadline of 25 s, and checked by a second scan. They had **0.968 in 94 answers and 0.976 in 41.** Half of those queries had no answer even then, so these figures leave out the ones that take the closer look.
+A first try at that load was lost. The nodes had been killed, and so began with empty caches.
+
+**The prediction of the cost was wrong sixteen times over,** for two reasons.
+
+| | A billion rows of 256 dimensions, the mix | Four billion of 64, typical queries |
+|---|---|---|
+| Entries | 469,000 | 487,000 to 707,000 |
+| Marks | 1.4M | 1.5M |
+| Cells | 3,700 | 32,000 to 36,000 |
+| Calls | 46 | 130 to 144 |
+
+- **A typical query scans nine times the cells.** It was assumed that shorter vectors make a query cheaper. But 200,000 scenes lie close together in 64 dimensions, and a centroid then says less about a cell's rows. That is a guess, since no table of the same size has longer vectors.
+- **About a twelfth of the mix goes through the whole table** ([H456](bugs/H456-short-vectors-on-billions-of-rows.md)). Those queries take most of the CPU time, and are most of the failures before the zone's loss.
+
+So a table of 64 dimensions is no stand-in for the user's of 768, and this run gives no exponent for that. It also was no fair test of H454's fix, since the nodes were full of heavy queries before the loss. The survivors still wrote 80 MB a second each to their disks.

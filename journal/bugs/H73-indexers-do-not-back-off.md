@@ -15,7 +15,7 @@ But a claim or a lease dies after 1 s, and an upload seems to hang after 5 s. So
 **Tests.** `test_sixteen_indexers_on_a_capped_store_read_the_table_once` counts planners, failed tasks and bytes. `test_an_indexer_sends_less_to_a_store_that_answers_too_late` now passes for delete files too, where it was expected to fail.
 `storage/window/simulation.rs` runs up to 250 processes on one capped store.
 
-**What is left** is listed [with the design](../one-window-a-store.md#limits).
+**What is left** is listed [with the design](../one-window-a-store.md#limits). A window also cannot see [one slow machine among a store's many](../ten-billion-again.md#what-it-showed), and builds that all wait for that one fail together.
 
 ## The probes
 
