@@ -88,7 +88,9 @@ def restore_at_own_address(lake, archive):
     table = register(lake, archive)
     if archive.name > "format-4":
         readdress(lake, recorded_address(table.properties), lake.catalog_uri)
-    choose_commits(lake, TABLE)
+    # That format records the choice itself.
+    if archive.name != "format-7.tar.gz":
+        choose_commits(lake, TABLE)
     return table.refresh()
 
 

@@ -72,8 +72,8 @@ def check_all(service, table, archive):
     wait_until_covered(service, table)
     for name in ["main", "after", "before", "an-engines"]:
         choice = {"snapshot": {"ref": name}}
-        if (name, archive.name) == ("an-engines", "format-6.tar.gz"):
-            # That release refused it too, since the alter came while it was on the head.
+        if name == "an-engines" and archive.name > "format-6":
+            # Those releases refused it too. It was on the head at the alter, and not kept.
             assert outcome(service, table, **choice) == "not_found"
             continue
         oracle = oracle_of(table, table.snapshot_by_name(name).snapshot_id)
