@@ -179,6 +179,7 @@ An entry whose code has been deleted says so under its title.
 | [checking-the-consent](checking-the-consent.md) | A model tester's runs of the upgrade, and of both modes of commits | A record of findings |
 | [checking-the-consent-again](checking-the-consent-again.md) | A second such check, and one of lists, `since`, samples and windows | A record of findings |
 | [checking-joins](checking-joins.md) | A model tester's recalls and scans after joined merges, and checks of `join` and `clips` | A record of findings |
+| [checking-the-upgrade-to-0.6](checking-the-upgrade-to-0.6.md) | Upgrades of a running cluster by the changelog, with both choices, and installs from outside the checkout | A record of findings |
 | [checking-release-0.6](checking-release-0.6.md) | The independent check of every promise before release 0.6.0, and the long runs on its binary | A record of findings |
 | [release-0.5.0](release-0.5.0.md) | The long runs, upgrades, installs and timings before that release | Current |
 | [finding-missed-rows](finding-missed-rows.md) | Data and queries that show lost recall | Current |
