@@ -79,7 +79,7 @@ The mean was 0.999. Five kinds had under 0.97, and were repeated with 200 querie
 | `faint-stills`, a prompt for 0.25, one an episode | 0.965 | 0.990 | 0.990 |
 | `curved`, a row across a gap | 0.950 | 0.995 | 0.995 |
 
-The first keeps the promise, but misses 0.97 with and without these changes. It was not traced. No tester has made new shapes against the last two changes.
+The first keeps the promise, but misses 0.97 with and without these changes. [A tester](checking-three-changes-of-the-search.md) later traced it, and made new shapes against the last two changes.
 
 ## What did not pay, or was not taken
 

@@ -20,7 +20,7 @@ A probe picks that cell from millions, and on so large a table some rows really 
 
 The figures at 1M rows are for cosine and l2, with 30 queries each, and those at 16M have 80. A search that needs the look has scanned much before it fails the test, and one that does not has scanned little.
 
-Six hard shapes at 12M rows, on another fresh seed, have the same mean and lowest recall to three places with the fix and without. The lowest is 0.970. No tester has made new shapes against it.
+Six hard shapes at 12M rows, on another fresh seed, have the same mean and lowest recall to three places with the fix and without. The lowest is 0.970. A tester's new shapes then found [W580](W580-faint-glimpses-of-the-querys-scene.md).
 On the real nodes, a profile of ten seconds had the look at a fifth of the node's time before, and under 2% afterwards.
 
 **Test.** `a_larger_spread_refutes_the_curve_where_one_cell_may_not` in `crates/corpus/tests/small.rs` holds the recall. No test shows the saving, which needs a table of many millions of rows.

@@ -307,7 +307,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W247](W247-the-error-of-codes-beyond-the-head.md): The directory trusted its codes too far for queries beyond their head
 - [W501](W501-a-cap-ended-the-search-for-clips.md): A cap ended the search for clips, at a recall of 0.5
 - [W550](W550-clips-stop-while-their-lists-still-give.md): Clips by example had a recall of 0.90 under a filter
-- [W580](W580-faint-glimpses-of-the-querys-scene.md): By the rule of a very large table, recall was 0.92 among other stations
+- [W580](W580-faint-glimpses-of-the-querys-scene.md): Recall was 0.92 among other stations, where the closer look is dear
 
 ## Queries
 
