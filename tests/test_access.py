@@ -515,6 +515,16 @@ def reading(table):
 
 
 @pytest.mark.usefixtures("lists")
+def test_what_is_new_needs_the_right_to_its_table(service, token):
+    ada, bob = token("ada", groups=["robotics"]), token("bob")
+    for snapshot in ({"ref": "main"}, {"exact": "1"}):
+        since = {"since": {"snapshot": snapshot, "key": ["frame_id"]}}
+        status = search(service, ada, "robots.lists", **since).status_code
+        assert status == (200 if "ref" in snapshot else 404)
+        assert search(service, bob, "robots.lists", **since).status_code == 403
+
+
+@pytest.mark.usefixtures("lists")
 def test_lists_samples_and_clips_need_the_right_to_each_table_that_they_read(service, token):
     both, ada = token("cy", groups=["robotics", "people"]), token("ada", groups=["robotics"])
     for own, request in zip(reading("robots.lists"), reading("people.lists"), strict=True):

@@ -365,3 +365,23 @@ def test_windows_by_a_long_text_hold_each_text_once(service):
     mined = mine(service, table, limit=50_000, select=["id"], window=window, deadline_ms=60_000)
     assert len(mined) == 50_000 and len(mined["_clip"].unique()) == 10
     assert peak_mib(service) - before < 200
+
+
+def test_queries_of_episodes_by_a_long_text_are_answered_or_refused_in_bounded_memory(service):
+    """The texts of all rows would take 1.6 GB."""
+    table, tasks = table_of_long_tasks(service, 200_000, 8000)
+    first = {"exact": str(table.refresh().metadata.current_snapshot_id)}
+    itself = {"join": {"own": {"table": "robots.frames", "on": ["id"]}}}
+    clips = {"by": ["task"], "order": "id", "steps": ["id % 3 = 0", "id % 3 = 1"], "within": 99}
+    before, select = peak_mib(service), {"select": ["id"]}
+    assert len(service.search(table, sample={"seed": 1, "key": ["task"]}, **select)["hits"]) == 10
+    assert len(mine(service, table, per={"task": 3}, limit=99, **select)) == 30
+    assert service.search(table, clips=clips, count=True, **select)["count"] == 10
+    with pytest.raises(Refused, match=r"413 too_large: join\.own: .* narrow the filter"):
+        service.search(table, facets=["own.task"], limit=0, **itself)
+
+    table.append(pa.table({"id": [0, 199_999], "task": tasks[:2]}))
+    service.catch_up(table)
+    since = {"snapshot": first, "key": ["id", "task"]}
+    assert service.search(table, since=since, count=True, **select)["count"] == 1
+    assert peak_mib(service) - before < 300

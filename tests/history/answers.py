@@ -3,6 +3,7 @@
 from collections import Counter
 from contextlib import suppress
 from fractions import Fraction
+from itertools import compress
 
 import numpy as np
 
@@ -37,7 +38,12 @@ def require(holds, promise, what):
 def check_answer(scan, field_ids, exchange):
     """Raises `Violation`, or returns the recall if the ranking is approximate and whole."""
     request, answer = exchange["request"], exchange["answer"]
+    require(scan.has_examples(request), SNAPSHOT, "the example row is not in the snapshot")
+    if "clips" in request and "vector" in request:
+        return check_clips_like(scan, field_ids, exchange)
     keys, scores = ranking(scan, request)
+    if "per" in request:
+        return check_mined(scan, field_ids, exchange, keys, scores)
     if "since" in request:
         keys = new_since(scan.archive.scan(answer["since"]["id"]), scan, request, keys)
     if "clips" in request:
@@ -70,6 +76,40 @@ def check_clips(scan, search, hits, matches):
     return keys
 
 
+def check_clips_like(scan, field_ids, exchange):
+    """They are a ranking of first rows, in which each group has one place."""
+    request, search = exchange["request"], exchange["request"]["clips"]
+    scores, lasts = scan.clips_like(search, request["vector"]["like"])
+    order = scan.column(search["order"])
+    for hit in exchange["answer"]["hits"]:
+        if (row := scan.row_at(hit["file"], hit["position"])) is not None:
+            true = {"start": order[row], "end": order[lasts[row]]}
+            require(hit["clip"] == true, EXACT, "a clip has other ends")
+    may_start, _ = ranking(scan, {it: request[it] for it in request.keys() & {"filter", "text"}})
+    keys = np.where(np.isnan(may_start), np.nan, scores)
+    grouped = exchange | {"request": request | {"distinct_by": search["by"][0]}}
+    return check_ranking(scan, field_ids, grouped, keys, {"score": scores})
+
+
+def check_mined(scan, field_ids, exchange, keys, scores):
+    """The ranking is exact, and a window is not merged."""
+    request, hits = exchange["request"], exchange["answer"]["hits"]
+    [(column, most)] = request["per"].items()
+    values, counts, kept = scan.column(column), Counter(), []
+    for row in first(keys, len(keys)):
+        counts[values[row]] += 1
+        kept += [row] * (counts[values[row]] <= most)
+        if len(kept) == request["limit"]:
+            break
+    found, true = rows_of(scan, field_ids, request, hits), [(row, None) for row in kept]
+    if window := request.get("window"):
+        true = [(row, at) for at, hit in enumerate(kept) for row in scan.around(hit, window)]
+    given = [(row, hit.get("clip")) for row, hit in zip(found, hits, strict=True)]
+    require(given == true, EXACT, "a mined set has other rows")
+    is_hit = [clip is None or row == kept[clip] for row, clip in given]
+    check_scores(request, compress(hits, is_hit), compress(found, is_hit), scores)
+
+
 def cuts(keys, limit):
     """`keys` without the rows beyond `limit`, in each way that rounding to floats may decide."""
     if limit is None:
@@ -90,10 +130,12 @@ def check_ranking(scan, field_ids, exchange, keys, scores):
     remaining[earlier] = np.nan
     limit = request.get("limit", 10)
     groups = scan.column(request["distinct_by"]) if "distinct_by" in request else None
+    if groups is not None:
+        remaining[np.isin(groups, groups[earlier])] = np.nan
     best = first(remaining, limit + 1, groups)
     best, more = best[:limit], len(best) > limit
     if groups is not None:
-        require(len(set(groups[found])) == len(found), EXACT, "a group repeats")
+        require(len(set(groups[found + earlier])) == len(found + earlier), EXACT, "a group repeats")
     if answer["skipped"]:
         check_partial(scan, request, answer["skipped"], found, best)
     # A search that did without a directory has still looked at every segment.
@@ -132,8 +174,6 @@ def ranking(scan, request):
     """For each row a key that ascends with its rank, NaN if it cannot hit, and its true scores."""
     passes = scan.passes(request.get("filter"))
     text = scan.bm25(request["text"]["query"]) if "text" in request else None
-    has_examples = scan.has_examples(request.get("vector", {}))
-    require(has_examples, SNAPSHOT, "the example row is not in the snapshot")
     if request.get("rank") == "fusion":
         scores = {"vector_score": scan.distances(request["vector"]), "text_score": text}
         sides = [np.where(passes, keys, np.nan) for keys in [scores["vector_score"], -text]]

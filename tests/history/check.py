@@ -22,7 +22,7 @@ from .answers import (
     check_answer,
     require,
 )
-from .choices import STATUSES, UNPINNED_WORK_ENDED, Choices
+from .choices import EXPORTS, STATUSES, UNPINNED_WORK_ENDED, Choices
 from .owed import WORTH_A_RETRY, Owed
 from .recall import PROMISED_HITS, Recall
 from .record import Timeline, read
@@ -111,7 +111,7 @@ class Checker:
     def exchanges(self, exchanges):
         report = Report()
         for exchange in exchanges:
-            judges = {"batch": self.batch, "export": self.export, "repeat": self.export}
+            judges = {"batch": self.batch} | dict.fromkeys([*EXPORTS, "repeat"], self.export)
             self.judge(judges.get(exchange["kind"], self.exchange), exchange, report)
         return report
 
@@ -217,7 +217,7 @@ class Checker:
         if "vector" in request:
             # A later page may bring up a row that the first one missed.
             hits = sorted(hits, key=itemgetter("score", "file", "position"))
-        whole = {"request": request | {"limit": sys.maxsize - 1}, "answer": answer | {"hits": hits}}
+        whole = {"request": {"limit": sys.maxsize - 1} | request, "answer": answer | {"hits": hits}}
         is_same = not original or answer["snapshot"] == original["snapshot"]
         require(is_same, REPEATS, "another snapshot or schema")
         is_same = not original or addresses(answer) == addresses(original)

@@ -8,6 +8,7 @@ from .rig import FULL_HOLD_SECONDS
 FRESH_SECONDS = 60
 # The ways to name one snapshot, which is then served only while the lake retains it.
 NAMING = {"exact", "ref", "as_of"}
+EXPORTS = {"export", "mined"}
 NAMED_WORK_ENDED = "expiry ended a cursor or a batch on a named snapshot"
 UNPINNED_WORK_ENDED = "expiry ended work on a named snapshot before its pin could come"
 READERS_PINS = "lakepin-pin-read-"
@@ -97,7 +98,7 @@ class Choices:
                 true = True
             case "bad_request":
                 scans = map(self.archive.scan, self.named_by(exchange))
-                true = not all(scan.has_examples(request.get("vector", {})) for scan in scans)
+                true = not all(scan.has_examples(request) for scan in scans)
             case "not_found":
                 # It may have expired before any indexer saw it.
                 true = self.timeline.has_expired(wanted.get("exact"), done)
@@ -129,7 +130,7 @@ class Choices:
         if "pinned" in exchange:
             require(self.began_after_its_hold(exchange), LASTS, "a batch ended early")
             return True
-        if "earlier" not in exchange and exchange["kind"] != "export":
+        if "earlier" not in exchange and exchange["kind"] not in EXPORTS:
             return False
         require(may_end, LASTS, "a cursor ended early")
         return self.has_lost(exchange) or self.has_other_columns(exchange)

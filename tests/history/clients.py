@@ -8,7 +8,7 @@ import aiohttp
 import orjson
 import uvloop
 
-from .features import Features
+from .features import Features, Moments
 from .owed import CURSOR_SECONDS, DEFAULT_DEADLINE_MS, WORTH_A_RETRY, deadline_of
 from .queries import Queries, next_page
 from .record import Log
@@ -20,7 +20,7 @@ PATIENCE_SECONDS = 45
 # that owes it this many answers.
 BACKLOG, TRICKLE = 100, 0.02
 PAGING_SHARE, BATCH_SHARE, EXPORT_SHARE, KEPT_SHARE = 0.06, 0.01, 0.02, 0.02
-FEATURE_SHARE = 0.1
+FEATURE_SHARE, MOMENT_SHARE = 0.1, 0.025
 # A reader waits up to one of these between its pages, so that the table changes meanwhile.
 PAUSES_SECONDS, RETRY_SECONDS = [0, 3, 12], 0.5
 
@@ -97,6 +97,7 @@ def parsed(body):
 async def load(folder, urls, seed, rate, total):
     queries, gaps = Queries(seed), random.Random(f"gaps {seed}")
     on_kept, features = Queries(f"kept {seed}"), Features(f"features {seed}")
+    others = [(features, FEATURE_SHARE), (Moments(f"moments {seed}"), MOMENT_SHARE)]
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         client, due, viewed = Client(folder, urls, seed, session), time.monotonic(), 0
         async with asyncio.TaskGroup() as conversations:
@@ -116,12 +117,13 @@ async def load(folder, urls, seed, rate, total):
                     kind, request = on_kept.draw(view)
                     request["snapshot"] = {"ref": KEPT}
                     conversations.create_task(client.converse({"kind": kind, "request": request}))
-                if features.random.random() < FEATURE_SHARE:
-                    kind, request = features.draw(view)
-                    query = {"kind": kind, "request": request}
-                    conversations.create_task(client.converse(query, shares=(0.3, 0.5)))
-                if features.random.random() < FEATURE_SHARE * BATCH_SHARE:
-                    conversations.create_task(client.send_batch(*features.batch(view)))
+                for other, share in others:
+                    if other.random.random() < share:
+                        kind, request = other.draw(view)
+                        query = {"kind": kind, "request": request}
+                        conversations.create_task(client.converse(query, shares=(0.3, 0.5)))
+                    if other.random.random() < share * BATCH_SHARE:
+                        conversations.create_task(client.send_batch(*other.batch(view)))
         client.log.close()
 
 

@@ -1,4 +1,4 @@
-"""Exports rows to Parquet with the Python client and the command line, and repeats the exports."""
+"""Exports and mines rows with the Python client and the command line, and repeats both."""
 
 import re
 import subprocess
@@ -13,11 +13,12 @@ import lakepin
 from lakepin.query import query_for
 
 from .catalog import TABLE
+from .features import Sets
 from .queries import Queries
 from .record import Log
 from .writer import TAGS
 
-EXPORTERS = 4
+EXPORTERS, MINERS = 4, 2
 # The command's pauses between so many tries add up to about the client's minute.
 RETRIES = 14
 PAUSES_SECONDS = [0, 0, 2, 10]
@@ -26,8 +27,10 @@ PAUSES_SECONDS = [0, 0, 2, 10]
 class Exporter:
     """Its exchanges have no node, since a client goes from one to the next."""
 
+    kind, subcommand, requests = "export", "search", Queries
+
     def __init__(self, folder, urls, seed):
-        self.folder, self.urls, self.queries = folder, urls, Queries(f"exports {seed}")
+        self.folder, self.urls, self.queries = folder, urls, self.requests(f"exports {seed}")
         self.log, self.random = Log(folder, f"exchanges-exports-{seed}"), self.queries.random
         self.path, self.again = (folder / f"{name}-{seed}.parquet" for name in ["export", "again"])
 
@@ -35,9 +38,9 @@ class Exporter:
         while time.monotonic() < until:
             request = self.queries.export(orjson.loads((self.folder / "view.json").read_bytes()))
             request |= self.queries.some([(0.3, {"snapshot": {"ref": self.random.choice(TAGS)}})])
-            page_rows = request.pop("limit")
+            page_rows = self.page_rows(request)
             export = self.random.choice([self.export_by_client, self.export_by_command])
-            first = self.record("export", request, self.path, export, page_rows)
+            first = self.record(self.kind, request, self.path, export, page_rows)
             time.sleep(self.random.choice(PAUSES_SECONDS) + 0.2)
             if "hits" in first["answer"]:
                 repeat = self.random.choice([self.repeat_by_client, self.repeat_by_command])
@@ -45,6 +48,9 @@ class Exporter:
                     "repeat", request, self.again, repeat, page_rows, original=first["answer"]
                 )
         self.log.close()
+
+    def page_rows(self, request):
+        return request.pop("limit")
 
     def record(self, kind, request, path, write, page_rows, **more):
         path.unlink(missing_ok=True)
@@ -81,7 +87,7 @@ class Exporter:
 
     def command(self, *flags, **options):
         urls = ",".join(self.random.sample(self.urls, len(self.urls)))
-        command = [LAKEPIN, "search", TABLE, f"--url={urls}", f"--retries={RETRIES}", *flags]
+        command = [LAKEPIN, self.subcommand, TABLE, f"--url={urls}", f"--retries={RETRIES}", *flags]
         done = subprocess.run(command, capture_output=True, text=True, **options)
         if done.returncode:
             codes = {2: "bad_request", 3: "not_found", 5: "temporary"}
@@ -89,11 +95,30 @@ class Exporter:
             return {"code": code or codes.get(done.returncode, "error"), "message": done.stderr}
 
 
+class Miner(Exporter):
+    kind, subcommand, requests = "mined", "mine", Sets
+
+    def page_rows(self, _):
+        """A mined set has no pages."""
+
+    def export_by_client(self, request, _):
+        query = query_for(request) | {"progress": False}
+        return self.call(lambda it: it.mine(**query).to_parquet(self.path))
+
+    def repeat_by_client(self, *_):
+        return self.call(lambda it: it.repeat(self.path, self.again))
+
+    def export_by_command(self, request, _):
+        flags = "--request=-", f"--output={self.path}"
+        return self.command(*flags, input=orjson.dumps(request).decode())
+
+
 def answer_in(path):
     """A file's rows, as one answer would give them."""
     table = pq.read_table(path)
     hits = [
         {"score": row.pop("_score"), "file": row.pop("_file"), "position": row.pop("_position")}
+        | ({"clip": row.pop("_clip")} if "_clip" in row else {})
         | {"row": row}
         for row in table.to_pylist()
     ]
@@ -102,6 +127,7 @@ def answer_in(path):
 
 
 def run(folder, urls, seed, until):
-    with ThreadPoolExecutor(EXPORTERS) as threads:
-        exporters = [Exporter(folder, urls, f"{seed}-{number}") for number in range(EXPORTERS)]
+    exporters = [Exporter(folder, urls, f"{seed}-{number}") for number in range(EXPORTERS)]
+    exporters += [Miner(folder, urls, f"{seed}-miner-{number}") for number in range(MINERS)]
+    with ThreadPoolExecutor(len(exporters)) as threads:
         list(threads.map(lambda exporter: exporter.run(until), exporters))

@@ -188,8 +188,9 @@ def next_page(exchange):
     named = {name: answer[name] for name in answer.keys() & {"snapshot", "since", "side_snapshots"}}
     earlier = exchange.get("earlier", named | {"sent": exchange["sent"], "hits": []})
     hits = earlier["hits"] + [[hit["file"], hit["position"]] for hit in answer["hits"]]
+    ranked = "clips" if "clips" in request else "vectors"
     return {
-        "kind": "later page of vectors" if "vector" in request else "later page",
+        "kind": f"later page of {ranked}" if "vector" in request else "later page",
         "request": request | {"cursor": answer["next_cursor"]},
         "earlier": earlier | {"hits": hits},
     }

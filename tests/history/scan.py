@@ -18,6 +18,7 @@ from .record import read
 from .writer import DIMENSIONS, FILTER_COLUMNS, SCHEMA, by_field_id
 
 KEY = re.compile(r"frame_id = (\d+)")
+KEYS = re.compile(r"frame_id BETWEEN (-?\d+) AND (\d+)")
 
 
 def passing(rows, sql):
@@ -96,6 +97,7 @@ class Scan:
         self.archived = np.concatenate([np.arange(span.start, span.stop) for span in spans])
         self.column = cache(lambda name: archive.column(name)[self.archived])
         self.bm25, self._passes = cache(self._bm25), cache(self._passes)
+        self.in_order = cache(self._in_order)
 
     def __len__(self):
         return len(self.archived)
@@ -122,11 +124,40 @@ class Scan:
         """The values of `columns` in some `rows`, as tuples."""
         return [*zip(*(self.column(name)[rows].tolist() for name in columns), strict=True)]
 
+    def _in_order(self, by, order):
+        return np.lexsort([self.column(order), self.column(by)])
+
+    def around(self, row, window):
+        """The rows of a hit's window, in order."""
+        by, order = self.column(window["by"]), self.column(window["order"])
+        rows = np.flatnonzero(by == by[row])
+        steps = order[rows] - order[row]
+        rows = rows[(steps >= -window["before"]) & (steps <= window["after"])]
+        return rows[np.argsort(order[rows])].tolist()
+
+    def clips_like(self, search, like):
+        """The score and the last row of the clip that starts at each row. Where none does, the
+        score is NaN. The example lies in one group."""
+        [by] = search["by"]
+        rows = self.in_order(by, search["order"])
+        groups, is_example = self.column(by)[rows], self.passes(like)[rows]
+        directions = self.archive.directions
+        cosines = (directions @ directions[self.archived[rows[is_example]]].T)[self.archived[rows]]
+        length = cosines.shape[1]
+        starts = len(rows) - length + 1
+        means = 1 - sum(cosines[at : at + starts, at] for at in range(length)) / length
+        own = groups[is_example][0]
+        is_clip = (groups[:starts] == groups[length - 1 :]) & (groups[:starts] != own)
+        scores, lasts = np.full(len(self), np.nan), np.full(len(self), -1)
+        scores[rows[:starts]] = np.where(is_clip, means, np.nan)
+        lasts[rows[:starts]] = rows[length - 1 :]
+        return scores, lasts
+
     def clips(self, search, matches):
         """The last row of each group's clip, by its first. No rows tie in `order`."""
         [by], order = search["by"], self.column(search["order"])
-        rows = np.flatnonzero(matches)
-        rows = rows[np.lexsort([order[rows], self.column(by)[rows]])]
+        rows = self.in_order(by, search["order"])
+        rows = rows[matches[rows]]
         groups, (first_step, *steps) = self.column(by)[rows], search["steps"]
         # For each row, the latest start of the steps so far that end with it.
         starts = np.where(self.passes(first_step)[rows], np.arange(len(rows)), -1)
@@ -141,6 +172,9 @@ class Scan:
     def passes(self, sql):
         if key := sql and KEY.fullmatch(sql):
             return self.column("frame_id") == int(key[1])
+        if keys := sql and KEYS.fullmatch(sql):
+            frames = self.column("frame_id")
+            return (frames >= int(keys[1])) & (frames <= int(keys[2]))
         return self._passes(sql or "true")
 
     def _passes(self, sql):
@@ -152,7 +186,11 @@ class Scan:
         usable = len(rows) == 1 and not np.isnan(self.archive.vectors[self.archived[rows[0]], 0])
         return rows[0] if usable else None
 
-    def has_examples(self, search):
+    def has_examples(self, request):
+        search = request.get("vector", {})
+        if search and "clips" in request:
+            rows = self.archived[self.passes(search["like"])]
+            return len(rows) > 1 and not np.isnan(self.archive.vectors[rows, 0]).any()
         filters = examples_of(search, "like") + examples_of(search, "unlike")
         return all(self.example(sql) is not None for sql in filters)
 

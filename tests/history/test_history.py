@@ -30,7 +30,7 @@ from history.check import (
     exchanges_in,
 )
 from history.choices import NAMED_WORK_ENDED, PIN_SECONDS, Choices
-from history.features import Features
+from history.features import Features, Moments
 from history.owed import RECOVERY_SECONDS
 from history.queries import as_of, next_page
 from history.recall import RECALL_SAMPLE
@@ -39,6 +39,7 @@ from history.run import Settings, record
 from history.writer import DIMENSIONS
 
 pytestmark = pytest.mark.own_cores(8)
+FEATURES = {*Features.shares, *Moments.shares, "mined"}
 
 
 @pytest.fixture(scope="module")
@@ -61,7 +62,7 @@ def test_a_short_run_keeps_every_promise(checker, exchanges):
     assert len(exchanges) >= Settings.queries and len(checker.events["fault"]) == Settings.faults
     report = checker.conclude(checker.exchanges(exchanges))
     assert not report.unknown(), str(report)
-    assert report.ways["kept name"] and report.kinds.keys() >= Features.shares.keys()
+    assert report.ways["kept name"] and report.kinds.keys() >= FEATURES
 
 
 @pytest.mark.own_cores(12)
@@ -72,7 +73,7 @@ def test_a_large_table_keeps_them_through_the_directories_and_quick_expiry(tmp_p
     assert not report.unknown(), str(report)
     ways = {"directory of cells", "BM25 in runs", "page after a compaction and its expiry"}
     assert report.ways.keys() >= ways | {"in a batch", "max_distance", "as_of"}
-    assert report.kinds.keys() >= {"several examples", "export", "repeat", *Features.shares}
+    assert report.kinds.keys() >= {"several examples", "export", "repeat", *FEATURES}
 
 
 class Plot:
@@ -107,6 +108,8 @@ class Plot:
 def is_fit(checker, exchange):
     """Whether it has hits enough. A query of a usual kind must also be from after the faults."""
     answer = exchange["answer"]
+    if exchange["kind"] == "mined":
+        return len(answer.get("hits", [])) > 20
     if exchange["kind"] in ["export", "repeat"]:
         return "snapshot" not in exchange["request"] and len(answer.get("hits", [])) > 1
     if exchange["status"] != 200:
@@ -114,7 +117,9 @@ def is_fit(checker, exchange):
     if exchange["kind"] == "batch":
         is_plain = "snapshot" not in exchange["request"]
         return is_plain and len(answer) > 2 and all(line.get("hits") for line in answer[:2])
-    if exchange["kind"] in Features.shares:
+    if exchange["kind"] == "clips by example":
+        return len(answer["hits"]) > 1
+    if exchange["kind"] in FEATURES:
         is_exact = "vector" not in exchange["request"] and not answer["skipped"]
         return is_exact and len(answer["hits"]) >= (2 if exchange["kind"] == "since" else 10)
     is_full = len(answer["hits"]) >= min(exchange["request"].get("limit", 10), 10)
@@ -420,6 +425,33 @@ def a_repeat_that_is_refused_without_cause(plot):
 @bug("elements", EXACT, "a hit does not match")
 def a_test_of_elements_that_is_ignored(plot):
     plot.request["filter"] = f"NOT ({plot.request['filter']})"
+
+
+@bug("lambda", EXACT, "a hit does not match")
+def a_lambda_that_is_ignored(plot):
+    plot.request["filter"] = f"NOT ({plot.request['filter']})"
+
+
+@bug("mined", EXACT, "a mined set has other rows")
+def a_value_that_gets_too_many_hits(plot):
+    plot.request["per"] = {"reviewed": 1}
+
+
+@bug("clips by example", SNAPSHOT, "a score is not the snapshot's")
+def a_clip_that_is_scored_by_its_codes(plot):
+    plot.hits[0]["score"] -= 1e-3
+
+
+@bug("clips by example", EXACT, "a clip has other ends")
+def a_clip_that_is_shorter_than_its_example(plot):
+    plot.hits[0]["clip"]["end"] -= 1
+
+
+@bug("clips by example", EXACT, "a nearer row is missing")
+def an_exact_search_that_misses_the_best_clip(plot):
+    del plot.hits[0]
+    plot.request |= {"limit": len(plot.hits), "exact": True}
+    plot.answer["next_cursor"] = "more"
 
 
 @bug("sample", EXACT, "other hits, or another order")

@@ -1,7 +1,7 @@
 """Which refusals are true where lakepin makes no commits, so that only the writer spares files."""
 
 from .answers import ERRORS, LASTS, require
-from .choices import FRESH_SECONDS, Choices
+from .choices import EXPORTS, FRESH_SECONDS, Choices
 
 # What expiry is asked to spare of the past heads.
 SPARED_SECONDS = 300
@@ -23,7 +23,7 @@ class ChoicesWithoutCommits(Choices):
         """Work under way may end once its snapshot has expired."""
         request = exchange["request"]
         is_under_way = "pinned" in exchange or "earlier" in exchange
-        is_export = exchange["kind"] == "export" and "snapshot" not in request
+        is_export = exchange["kind"] in EXPORTS and "snapshot" not in request
         if not (is_under_way or is_export):
             return super().check_expiry(exchange)
         pinned = exchange.get("pinned")

@@ -34,9 +34,10 @@ SCHEMA = pa.schema(
         "force": pa.float64(),
         "stamp": pa.int64(),
         "contacts": pa.list_(pa.int32()),
+        "seen": pa.list_(pa.struct({"label": pa.string(), "score": pa.float64()})),
     }
 )
-FILTER_COLUMNS = ["frame_id", "episode_id", "model", "reviewed", "force", "contacts"]
+FILTER_COLUMNS = ["frame_id", "episode_id", "model", "reviewed", "force", "contacts", "seen"]
 INDEX = ["--vector=embedding", "--text=notes", f"--filter={','.join(FILTER_COLUMNS)}"]
 LIVE_ROWS, FILE_ROWS, RETAINED_SECONDS = 5000, 200, 15
 
@@ -51,6 +52,19 @@ def contacts(count, seed):
     digits = numbers.choice([*range(10), None], (count, 4)).tolist()
     lengths = numbers.integers(-1, 5, count)
     return [None if n < 0 else row[:n] for row, n in zip(digits, lengths, strict=True)]
+
+
+def seen(count, seed):
+    """Lists of up to two detections. Some lists and some fields are null."""
+    numbers = np.random.default_rng([seed, 1])
+    labels = numbers.choice(["cup", "lid", None], (count, 2), p=[0.5, 0.4, 0.1]).tolist()
+    scores = numbers.choice([*(np.arange(10) / 10).tolist(), None], (count, 2)).tolist()
+    lists = (
+        [{"label": label, "score": score} for label, score in zip(*row, strict=True)]
+        for row in zip(labels, scores, strict=True)
+    )
+    lengths = numbers.integers(-1, 3, count)
+    return [None if n < 0 else row[:n] for row, n in zip(lists, lengths, strict=True)]
 
 
 class Writer:
@@ -239,6 +253,7 @@ class Writer:
             "force": holey(numbers.normal(size=count).round(2)),
             "stamp": [self.stamp] * count,
             "contacts": contacts(count, self.stamp),
+            "seen": seen(count, self.stamp),
         }
         remarks = [f"remark {self.stamp}"] * count
         schema = self.arrow_schema()
@@ -252,7 +267,7 @@ class Writer:
 
     def arrow_schema(self):
         fields = self.table.schema().as_arrow()
-        plain = {name: SCHEMA.field(name).type for name in ["embedding", "contacts"]}
+        plain = {name: SCHEMA.field(name).type for name in ["embedding", "contacts", "seen"]}
         return pa.schema({field.name: plain.get(field.name, field.type) for field in fields})
 
     def archived(self, file):
