@@ -60,6 +60,7 @@ A third study had 8,000 episodes of 20 rows, whose noise was 0.4 or 0.8 of the c
 A deeper start alone only moves the failure to noisier rows. A third is safe, but the eleven best clips fill a third of the first list, so smooth episodes asked for 120 groups where 48 do. The last rule is chosen, with 33 groups at first, or 66 under a filter or words.
 
 **Recall has cost time.** On 4M of the sandbox's frames, the median CPU time of an example of 30 rows rose from 165 to 272 ms, and under a filter from 119 to 167. That of 8 rows stayed at 158. Five answers in 21 changed, both with the filter and without.
+The tester who found W501 then had 0.975 to 1.000 on new seeds. Among 12,000 episodes of one scene a query took 5 to 7 CPU seconds, since it scored most of them.
 
 ## Measured
 
