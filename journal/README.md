@@ -193,6 +193,7 @@ An entry whose code has been deleted says so under its title.
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |
 | [earlier-figures](earlier-figures.md) | The figures of releases 0.1.0 and 0.2.0 | Earlier figures |
+| [figures-of-0.6](figures-of-0.6.md) | The figures of release 0.6.0: ingest, a fleet's order and events, beside bb048b95 and the first version | Current figures |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | The figures of release 0.5.0, and the targets that it met and missed | Earlier figures |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | The figures of release 0.3.0, up to a billion rows | Earlier figures |
 | [feature-speed](feature-speed.md) | Each feature through HTTP, the command line and Python | Earlier figures |
