@@ -150,3 +150,55 @@ These predictions were written before it.
 | CPU ms a query, without and with ingest | 50 and 58 |
 | 800 a second with ingest | Under 0.2% fail, with a p99 of 700 ms |
 | The same without a zone | A tenth fail, since the survivors are then full |
+
+**The answer is no again, though by less.** It took 46 minutes and about 220 core-hours, and the script needed no help. The build was of 685f9a8c, and so lacks [W580's](bugs/W580-faint-glimpses-of-the-querys-scene.md) fix.
+Every figure is one run, on other hosts than before, so the changes were not timed apart here. [Slots](slots.md), [the joined marks](joined-marks-and-reads.md) and [the profiled build](call-cost.md) have their own gains in their entries.
+The hosts took 14% of the query machines' time. For the first eight minutes of the build, [another table's check](ten-billion-again.md#what-it-gave) ran on other machines of the same network.
+
+| Load | Failed | Median and p99, ms | CPU ms an answer | The second run |
+|---|---|---|---|---|
+| 400 a second, for 10 s | None | p99 540 | 81 | None, 1,075 and 86 |
+| 800, for 15 s | None | p99 655 | 59 | 0.1%, 1,067 and 69 |
+| 800 with ingest, for ten minutes | 1.7% | 345 and none | 71 | 4.0% and 81 |
+| Its first 160 s | None | 202 to 285, and 622 to 1,214 | 65 | |
+| Then without a zone, for 60 s | 59% | | 125 | 76% and 203 |
+| Then as it refilled, for 150 s | 28% | 1,559 and none | 100 | 38% and 121 |
+| Later on 48 nodes, 800 with ingest, for 150 s | 0.3% | 278 and 2,671 | 91 | |
+| Then without a zone, for 70 s | 43% | 3,282 and none | 120 | |
+
+This time the load was whole. It had 850 appends, 114 relabellings, 22 compactions and 14 expiries. Commits were searchable after 9.9 s at the median, and 45 s at the p99, which includes the zone's loss.
+A full scan checked 498 answers of the last six minutes, and none was wrong. The lowest recall was 0.963, for `prompt`, and the mean 0.986. That is 27 to 46 answers of a kind, where 60 were wanted, since the others' snapshots had expired.
+The 48 nodes are what the manual's rule asks for at 75 CPU ms. Sixteen had just joined and were still copying 0.3 to 0.9 GB a second, and their answers were not checked. No profile was taken, and no higher rate was tried.
+
+| Phase | Limit | Half, 90% and the last, s | Programs | Kernel | Disk | Host | Idle | Why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Writing | 120 s | 288, 302, 310 | 29% | 12% | 0% | 9% | 50% | Its host took 22% |
+| The first indexing | 120 s | 285, 324, 325 | 16% | 18% | 0% | 10% | 55% | It was no slower |
+| The directory | Not counted | 239, 272, 299 | 11% | 21% | 0% | 13% | 54% | An indexer had the last task |
+| Ten minutes of queries | 7.1 CPU ms each | | 35% | 24% | 1% | 14% | 25% | |
+| An empty zone refills | 85 s | 180, 213, 306 | 32% | 29% | 1% | 12% | 26% | Not found. The scan and the new nodes overlapped its end |
+| The full scan | Not counted | 413, 474, 555 | 18% | 15% | 0% | 9% | 57% | Its host took 26% |
+
+**What changed.** Growth moved no old segment: the nodes never lacked over 22 GB, where they had suddenly lacked 46. A query costs a seventh less.
+
+**What did not.**
+
+- The failures come in bursts of 10 to 20 s, in which the mean wait for a core rises from about 5 ms to 30 or 40. They grow more frequent as the run goes on, and a query's cost rises from 65 to 77 ms. Their cause was not traced.
+- **More cores do not save a lost zone.** With half as many again, 43% still failed, while the survivors' processes used under half of their cores. So [H454](bugs/H454-a-lost-zone-at-a-billion-rows.md) is a fault of the policy, and the prediction that blamed the cores was wrong.
+
+## Thirty billion rows
+
+This is arithmetic for 30 billion rows of 768 dimensions at 800 queries a second. **Nothing of it has been run.**
+
+| | From | Result |
+|---|---|---|
+| The index | 98 bytes a row at 64 dimensions and about 230 at 256, so 550 at 768 | 16 TB |
+| The nodes' disks | Three times that | 50 TB |
+| Their memory | The manual's rules, which give about 380 bytes a row | 11 TB |
+| CPU a query | 8.4 ms at 40M rows and 59 at a billion make an exponent of 0.6, though on unlike machines. That gives 0.5 s, times one to three for the dimensions | 0.5 to 1.5 s |
+| Machines of 16 cores and 128 GB | 90 for the memory, and 75 to 225 for three times that CPU time | 90 to 225 |
+| Their cost | An assumed $1.40 an hour | $92,000 to $230,000 a month |
+| The store | 16 TB at $23, and seven reads a query | $6,200 a month |
+
+The exponent is the weakest part. [Four billion rows of 64 dimensions](ten-billion-again.md#what-it-gave) cost 1.8 s a query, where it would have predicted under 0.2.
+turbopuffer has published 1,000 queries a second on 100 billion vectors, with a p99 of 200 ms, no filter and a recall of 0.92. lakepin has shown nothing near that.

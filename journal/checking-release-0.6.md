@@ -80,3 +80,21 @@ The fix of W580 came after 0fcc1c88, so no run here had it.
 | One | It calls a recipe that was removed | No verdict |
 
 The eight scripts on stress need eight idle cores, and were not run. The serving simulation was no part of this check.
+
+## The full checks
+
+A full run on 814355d4 shared the machine with other work, at a load of about 200. All 1,036 Rust tests passed, and two Python tests failed.
+
+| Test | Cause |
+|---|---|
+| `test_several_examples_find_the_short_rows_near_their_mean` | Its directory was ready after 122 s, where the test waits for 120. The log shows steady progress, and the next table's took 37 s |
+| `test_no_isolated_node_answers_from_the_past` | A tester's own cluster took the node's port while the node was down, so it could not start again |
+
+These changes of tests were read by someone who had not written them.
+
+| Change | Verdict |
+|---|---|
+| The upheavals end with an append, and not with a random write (B521) | All assertions stay. The last write is less varied, but it only lets the pins go |
+| The limits on the work of `glimpses` rose by up to 29% (W580) | They are easier, by what the fix costs. The bound on recall stays |
+| The refusal of more than five expressions has another request | It is as strict |
+| The page of recipes is compared with the tested code by signatures and SQL alone, and no longer shows the dataset's code | It is weaker, since a body on the page can now drift |

@@ -72,7 +72,7 @@ The index needs 54 query machines of 4 cores, by the manual's rule for disks. Th
 ### What it gave
 
 It ran a plain release build of 4657fe70 for 44 minutes, which took about 250 core-hours. Five of 80 stores were left out beforehand, since their hosts took 7 to 16% of a busy core. Every figure is one run.
-**The index and its directory were built with no help, and the answers were right. But a query costs so much that the nodes bear only about a tenth of the user's rate.**
+**The index and its directory were built with no help, and the answers were right. But a query costs so much that the nodes bear under a tenth of the user's rate.**
 
 | Phase | Limit | Half, 90% and the last, s | Programs | Kernel | Disk | Host | Idle | Why the last was last |
 |---|---|---|---|---|---|---|---|---|

@@ -179,7 +179,7 @@ Another run should start about 100 indexers with equal `--memory`, so that at mo
 
 ## Thirty billion rows
 
-This is arithmetic for 30B rows of 768 dimensions in 80M files, at 800 queries a second. Its CPU time is a guess within a factor of three at best, as the predictions above show.
+[Later arithmetic](billion-at-the-users-rates.md#thirty-billion-rows) replaces this. It is for 30B rows of 768 dimensions in 80M files, at 800 queries a second. Its CPU time is a guess within a factor of three at best, as the predictions above show.
 
 | | From | Result |
 |---|---|---|

@@ -1,20 +1,21 @@
 # H454: a lost zone collapses the service at a billion rows (open)
 
-**Found by** [both runs on a billion rows](../billion-at-the-users-rates.md).
+**Found by** [three runs on a billion rows](../billion-at-the-users-rates.md).
 
-**How it shows.** Without a zone, 76% of 800 queries a second failed, and 55% of 500. The survivors answered 130 to 270 a second, where two thirds of the cluster should bear over 500. An answer took over twice the CPU time at 800, and 1.7 times at 500. No checked answer was wrong.
+**How it shows.** Without a zone, 76% of 800 queries a second failed in the second run, and 55% of 500. In the third, 59% of 800 failed on 32 nodes, and 43% on 48. No checked answer was wrong.
+Six nodes on one machine [nearly bear the loss](../figures-of-0.6.md), with far smaller segments.
 
-**The likeliest cause** follows from the code and the counts, and has not been tested. A copy that replaces a lost owner's is meant for idle time, and all but stops once its *process* uses 60% of the cores.
-The survivors' processes used 42 to 51%, while their machines were nearly full, since the network's tunnel, the kernel's threads and the hosts took the rest. At that share the pace allows 90 to 180 MB a second for each node, or 1.9 to 3.8 GB for all, and they took in 1.5 to 3.3.
-Where the peer is busy, such a copy reads the store. So the pace should follow the node's waits for a core, which rose from 1 ms to 34 and 61.
+**One cause is fixed.** A spare copy was paced by its process's CPU time alone. The survivors' processes used 42 to 51% of machines that were nearly full, since the network's tunnel, the kernel and the hosts took the rest. So they went on copying 1.5 to 3.3 GB a second.
+A process's waits for a core now count too. From the 30th second of the third run's loss, the survivors took in 0.8 to 1.0 GB a second. That run had other changes and other hosts, so this is not the fix's own gain.
 
-**What else is known.**
+**Two causes are left.** Both follow from the third run's logs and the code, and neither has been shown by a fix.
 
-- The survivors read 1.2 to 2.7 GB of the index a second from the store, although they should have held one whole copy. They declined 3,000 to 5,000 calls a second.
-- It is not the slow hosts. The loss at 500 a second took the zone that had the four slowest.
-- In a trial build of the first run, the log showed 14 copies of whole segments that queries had missed, within ten seconds. Some segments were begun on four or five nodes in turn. Such a copy has no pace and always reads the store, so it can make its node seem slow, and that can send the next segment to a stranger.
-- The disks lacked 68 to 120 GB for two copies. By the end the index had 280 GB, for which the manual's rule asks 840, and all nodes had 768.
+- **Strangers read the store for a last owner that is only swamped.** Once its queue passes 250 ms, it counts as crawling, and its replacements are made to answer cold. They then copy whole segments as missed ones, without a pace, and so swamp themselves.
+  In the first minute the 22 survivors began 48 GB of such copies. They read 3.2 and 1.9 GB a second from the store in the first 20 s. A cold call on a segment of 750 MB costs far more than the eight warm ones that routing assumes.
+- **Deputies multiply the calls to that owner.** A round offers each of a slow owner's segments to its deputy, which declines. Each declined call then comes back to the owner by itself. The survivors declined 4,600 to 9,000 calls a second.
 
-Six nodes on one machine [bear the loss](../events-at-the-peak.md#events) with much smaller segments. There a node has its core to itself. So the next step is to repeat that beside a busy loop that takes two fifths of each core, with `--log lakepin_query::residency=debug`.
+**Tried.** A round that offers only one item, or asks only one deputy, gives the owner at most one further call. Both made the simulation's loss of a zone fail a few queries, where deputies do relieve a busy owner of small segments. So neither was kept.
 
-**Test.** It has none.
+**A likely fix** weighs a cold call and a deputy by the part's bytes, and sends all that a round's deputies decline in one call. The simulation needs large segments to judge it.
+
+**Test.** `threads_that_wait_for_cores_count_for_more_cores_than_there_are` covers the fixed cause. The rest has none.
