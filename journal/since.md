@@ -19,7 +19,7 @@ That lists every key that matched then, so it costs as much as the table is larg
 A segment survives deletes and compactions. A row that is live in one segment in both versions has the same indexed values in both, so it matched then if it matches now. Only the other segments can hold new rows.
 Their ids become a condition of the filter, which every later stage honours without knowing of `since`.
 
-A row in such a segment may still be old, since it was rewritten or merged, or shares its key with an old one. `coordinator/since.rs` finds those in up to four steps:
+A row in such a segment may still be old, since it was rewritten or merged, or shares its key with an old one. `coordinator/since` finds those in up to four steps:
 
 1. The changed segments that have a match give the bounds of the key's columns, from their headers.
 2. The earlier version is asked whether a row within those bounds matched. For keys that rise with time none did, and that is all.
@@ -47,6 +47,6 @@ The target was 20 ms for a million new rows, whatever the table's size. Rising k
 
 ## What is left
 
-- A merge makes all rows of the merged segment candidates. That is right, but costs as much as they do, and is refused past 10M matching keys. `--follow` rarely sees one, since a merge also gives the last snapshot a new version.
+- A merge made all rows of the merged segment candidates, which we took to be rare. [H635](bugs/H635-since-compares-the-whole-table.md) showed that it is not, and has the remedy.
 - Keys without order, such as UUIDs, lie within the bounds of every segment. Step 4 then looks them up in all of them.
 - A filter with a subquery or a joined column is refused. To be right, the earlier test would need each other table's snapshot of that time, and no segment could be passed over once a label has changed.

@@ -91,15 +91,17 @@ def history(lake, service):
     return table, scans
 
 
-def new_ids(now, then, request, key):
+def new_ids(now, then, request, key, earlier_filter=None):
     """Those of the rows of `now` whose keys did not match in `then`, as DuckDB compares them."""
-    matching = {part: request[part] for part in ["filter", "text"] if part in request}
+    matching = {part: request[part] for part in ["text"] if part in request}
+    example = request.get("vector", {}).get("like", "false")
+    matching["filter"] = f"({earlier_filter or request.get('filter', 'true')}) AND NOT ({example})"
     if "max_distance" in (vector := request.get("vector", {})):
         example = now.where(vector["like"])[0] if "like" in vector else None
         values = vector.get("values") or now.vectors("embedding")[example].tolist()
         matching["vector"] = {"values": values, "max_distance": vector["max_distance"]}
     elif vector:
-        matching["filter"] = f"({request.get('filter', 'true')}) AND embedding IS NOT NULL"
+        matching["filter"] += " AND embedding IS NOT NULL"
     matched = pa.array([row for row, _ in then.ranking(matching)], pa.int64())
     now.sql.register("matched", then.rows.select(key).take(matched))
     same = " AND ".join(f"rows.{it} IS NOT DISTINCT FROM matched.{it}" for it in key)
@@ -133,6 +135,81 @@ def test_random_queries_equal_the_difference_of_two_scans(service, history):
         assert answer["since"]["id"] == first and "side_snapshots" not in answer
         with_hits += bool(answer["hits"])
     assert with_hits > 50
+
+
+def test_each_snapshot_has_its_own_time(service, history):
+    """W602."""
+    (table, scans), rng, aged = history, random.Random(3), 0
+    times = sorted(set(list(scans.values())[-1].rows["captured_at"].drop_null().to_pylist()))
+    clocked = ["captured_at < now()", "captured_at > now()", "captured_at < now() OR reviewed"]
+    clocked += ["captured_at BETWEEN now() - INTERVAL 9 SECOND AND now()"]
+    for _ in range(60):
+        first, last = (list(scans)[at] for at in sorted(rng.choices(range(len(scans)), k=2)))
+        before, after = (it.isoformat() for it in sorted(rng.choices(times, k=2)))
+        sql, key = f"({rng.choice(clocked)}) AND ({rng.choice(FILTERS)})", rng.choice(KEYS)
+        earlier, present = (sql.replace("now()", f"TIMESTAMPTZ '{it}'") for it in (before, after))
+        request = {"count": True, "facets": ["model"], "limit": 20}
+        named = {"snapshot": {"exact": last}, "since": since(first, *key) | {"now": before}}
+        answer = service.search(table, filter=sql, now=after, **request, **named)
+        listed = ", ".join(map(str, [-1, *new_ids(scans[last], scans[first], {}, key, earlier)]))
+        scans[last].check(request | {"filter": f"({present}) AND frame_id IN ({listed})"}, answer)
+        aged += first == last and answer["count"] > 0
+    assert aged > 0
+
+
+@pytest.mark.parametrize("change", ["nothing", "compaction", "upsert"])
+def test_an_example_was_no_match(lake, service, change):
+    """W603."""
+    columns = {"frame_id": pa.int64(), "robot": pa.string(), "embedding": pa.list_(pa.float32())}
+    table = lake.create_table(f"since.example_{change}", pa.schema(columns).empty_table())
+
+    def add(*rows):
+        return upsert(table, *(dict(zip(columns, row, strict=True)) for row in rows))
+
+    first = add((1, "a", [1, 0, 0]), (2, "b", [0, 1, 0]), (3, "c", [1, 0, 0.1]))
+    service.index(table, "--filter=frame_id,robot", "--vector=embedding")
+    add((4, "a", [1, 0.1, 0]), (5, "b", [1, 0, 0.2]), (6, "c", [1, 0, 0.1]))
+    if change == "compaction":
+        writer.compact(table)
+    if change == "upsert":
+        add((1, "a", [1, 0.01, 0]))
+    service.catch_up(table)
+    (hit,) = service.search(table, filter="frame_id = 1")["hits"]
+    for like in ["frame_id = 1", f"_file = '{hit['file']}' AND _position = {hit['position']}"]:
+        if change == "upsert" and "_file" in like:
+            continue
+        for within, new in [({"max_distance": 0.1}, [4, 5]), ({}, [4])]:
+            vector = {"like": like} | within
+            assert ids_of(service.search(table, vector=vector, since=since(first, "robot"))) == new
+
+
+def test_a_tag_goes_before_a_time_or_an_id(lake, service):
+    """W604."""
+    table = small_table(lake, service, "since.tagged")
+    first = head_of(table)
+    second = writer.append(table, rows_of([40]))
+    writer.append(table, rows_of([41]))
+    service.catch_up(table)
+    names = ["2020-01-01", "20270110", first]
+
+    def search(*flags):
+        fixed = ["search", "since.tagged", f"--url={service.urls[0]}", "--format=json"]
+        return lake.lakepin(*fixed, *flags, check=False)
+
+    def found(*flags):
+        return ids_of(json.loads(search(*flags).stdout))
+
+    assert found(f"--since={first}", "--since-key=frame_id") == [40, 41]
+    for name in names:
+        table.refresh().manage_snapshots().create_tag(second, name).commit()
+        flags = [f"--since={name}", "--since-key=frame_id"]
+        eventually(lambda flags=flags: "is not kept" in search(*flags).stderr)
+        lake.lakepin("keep", "since.tagged", name)
+        assert eventually(lambda flags=flags: search(*flags).returncode == 0 and found(*flags)) == [
+            41
+        ]
+    own = "--filter=frame_id IN (SELECT frame_id FROM since.tagged WHERE frame_id > 39)"
+    assert found(own, f"--side-snapshot=since.tagged={first}") == [40]
 
 
 def test_a_compaction_adds_nothing(service, history):

@@ -1,7 +1,14 @@
-# W603: since counts its example
+# W603: `since` counted the example as an earlier match
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** `since` counts the `like` example as an earlier match.
+**How it showed.** With `like` and a key that rows share, such as the episode, the example's key was never new, although the query had no hit with it before.
 
-It is open.
+**Cause.** The earlier snapshot got the filter, the words and the distance, but did not leave out the examples. The oracle of the random test made the same mistake.
+
+**Fix.** The examples are left out there too, with or without `max_distance`. Each is the example's own row if the earlier version has its segment, and else the one row that its filter picks there.
+If that version does not index a column of such a filter, the query is refused.
+
+**Cost.** One or two more rounds of calls, and only if keys must be compared.
+
+**Test.** `test_an_example_was_no_match` in `tests/test_since.py`, and the corrected oracle there.

@@ -70,6 +70,7 @@ def samples(lake, service):
         "filter": Sample("force < 9", "force < 9"),
         "since": Sample(earlier, f'"snapshot":{{"exact":"{earlier}"}}', ["since_key"]),
         "since_key": Sample(["frame_id"], '"key":["frame_id"]', ["since"]),
+        "since_now": Sample("2030-01-01T00:00:00Z", '"now":"2030-', ["since", "since_key"]),
         "join": Sample({"own": (TABLE, ["frame_id"])}, f'"join":{{"own":{{"table":"{TABLE}"'),
         "now": Sample("2031-01-01T00:00:00Z", '"now":"2031-'),
         "reading": Sample({"schema_id": 0}, '"reading":{"schema_id":0'),

@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from datetime import datetime
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
@@ -127,9 +128,10 @@ class Table:
         """Pages of the matches that are new `since` a snapshot, and then of each later commit's.
 
         It never ends, and asks again `every_s`. A page without a `next_cursor` is the last of its
-        snapshot, so a later call can go on from that `snapshot`.
+        snapshot, so a later call can go on with its `snapshot` as `since` and its `now` as
+        `since_now`.
         """
-        if query.get("since") is None:
+        if query.get("since") is None or query.get("since_key") is None:
             raise BadRequest("give `since` and `since_key`")
         refuse(query, ["snapshot", "ref", "as_of", "cursor"], "cannot hold: the newest one answers")
         refuse(query, ["allow_partial"], "cannot hold, since skipped rows would never come")
@@ -139,18 +141,25 @@ class Table:
 
     def _follow(self, query: Query, every_s: float) -> Iterator[Result]:
         page_rows = query.get("limit")
-        query = query | {"limit": None}
+        query = asked = query | {"limit": None}
+
+        def after(snapshot: Snapshot | None, now: datetime | str | None) -> Query:
+            """If the table had no snapshot, every match is new."""
+            if snapshot is None:
+                return query | {"since": None, "since_key": None, "since_now": None}
+            return query | {"since": snapshot, "since_now": now}
+
         # The newest indexed snapshot stands for `main`, since a busy head is never indexed yet.
         if query["since"] == {"ref": MAIN_BRANCH}:
             own = cast(Query, {name: query.get(name) for name in _OF_THE_NEWEST})
-            query["since"] = self._page(own | {"limit": 0}, None)[0].snapshot or query["since"]
+            asked = after(self._page(own | {"limit": 0}, None)[0].snapshot, query.get("since_now"))
         while True:
-            for page in self._export_pages(query, page_rows or MAX_PAGE_ROWS, not page_rows):
+            for page in self._export_pages(asked, page_rows or MAX_PAGE_ROWS, not page_rows):
                 if len(page):
                     yield page
                 if page.truncated:
                     raise Truncated(export.CUT_OFF)
-            query = query | {"since": page.snapshot}
+            asked = after(page.snapshot, page.now)
             time.sleep(every_s)
 
     def export(

@@ -74,6 +74,8 @@ class Query(TypedDict, total=False):
     choice such as `{"ref": "monday"}`."""
     since_key: str | Sequence[str] | None
     """The filter columns that tell which rows are the same."""
+    since_now: datetime | str | None
+    """What `now()` stands for in the snapshot of `since`, such as an earlier result's `now`."""
     now: datetime | str | None
     """What `now()` stands for in filters. A time without a zone is in UTC."""
     reading: dict[str, Any] | None
@@ -137,6 +139,7 @@ _PARTS = {
     "text_columns": ("text", "columns"),
     "since": ("since", "snapshot"),
     "since_key": ("since", "key"),
+    "since_now": ("since", "now"),
     "at_least": ("snapshot", "at_least"),
     "snapshot": ("snapshot", "exact"),
     "ref": ("snapshot", "ref"),

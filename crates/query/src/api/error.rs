@@ -7,6 +7,9 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// How the message begins that tells a missing ref from one that cannot be searched.
+pub const NO_SUCH_REF: &str = "the table has no tag or branch";
+
 /// What the client should do about an error.
 #[derive(
     Debug,

@@ -25,7 +25,7 @@ pub use answer::{
 pub use batch::{BatchLine, BatchRequest};
 pub use body::{parse_body, without_byte_order_mark};
 pub use encoded::Encoded;
-pub use error::{ErrorCode, QueryError, without_panic};
+pub use error::{ErrorCode, NO_SUCH_REF, QueryError, without_panic};
 pub use json::JsonRows;
 pub use mine::{ClipWindow, MineProgress, MineRequest, Mining};
 pub use query_request::QueryRequest;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use chrono::{DateTime, Utc};
 use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
@@ -152,6 +153,11 @@ pub struct Since {
     /// One to four filter columns, whose values together tell which rows are the same. Nulls are equal.
     #[serde(deserialize_with = "fields::key")]
     pub key: Vec<String>,
+    /// What `now()` stands for in that snapshot. To go on from an answer, send its `now`. Default: the
+    /// same as in the answering snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub now: Option<DateTime<Utc>>,
 }
 
 fn earlier_snapshot<'de, D: Deserializer<'de>>(field: D) -> Result<SnapshotChoice, D::Error> {

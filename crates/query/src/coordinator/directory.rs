@@ -8,9 +8,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Block, Error, Patience, Reads};
 use lakepin_directory::Effort;
+use lakepin_segment::RowSet;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
-use lakepin_segment::{RowSet, Segment};
 
 use super::dispatch::Dispatch;
 use crate::admission::meter;
@@ -67,7 +67,7 @@ impl DirectoryLookup<'_> {
     fn named_by(self, filter: Option<&Predicate>) -> Option<RowSet> {
         let (ids, entries) = (filter?.segments()?, (0..).zip(&self.dispatch.version.root.segments));
         let is_named = |(_, entry): &(u32, &lakepin_version::SegmentEntry)| {
-            ids.binary_search(&Segment::id_of_parts(entry.column_objects().map(|it| it.id))).is_ok()
+            ids.binary_search(&entry.parts_id()).is_ok()
         };
         Some(RowSet::from_sorted(entries.filter(is_named).map(|(index, _)| index)))
     }

@@ -449,7 +449,9 @@ pub fn check_values(
 
 /// `fixed_now` is what `now()` stood for on an earlier page.
 pub fn context_of(request: &SearchRequest, fixed_now: Option<DateTime<Utc>>) -> Context {
-    Context::at(fixed_now.or(request.now).unwrap_or_else(Utc::now))
+    // A node whose clock is behind must not take a follower back in time.
+    let earlier = request.since.as_ref().and_then(|it| it.now).unwrap_or_default();
+    Context::at(fixed_now.or(request.now).unwrap_or_else(|| Utc::now().max(earlier)))
 }
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {

@@ -11,7 +11,7 @@ use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, VersionEntry, WantedSnapshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::api::{ErrorCode, QueryError, SnapshotChoice};
+use crate::api::{ErrorCode, NO_SUCH_REF, QueryError, SnapshotChoice};
 use crate::failure::{Failure, Result};
 use crate::follow::{DatedVersion, FollowedTable, Freshness, Staleness, TableState};
 use crate::mount::Version;
@@ -323,7 +323,7 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
             "the table has no {name}: it never had, or that expired before an indexer saw it"
         )),
         (Unknown, WantedSnapshot::Ref(tag)) => {
-            ErrorCode::NotFound.because(format!("the table has no tag or branch `{tag}`"))
+            ErrorCode::NotFound.because(format!("{NO_SUCH_REF} `{tag}`"))
         }
         (Unknown, WantedSnapshot::AsOf(_)) => {
             ErrorCode::NotFound.because("the table had no snapshot at that time")

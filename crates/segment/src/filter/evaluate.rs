@@ -10,6 +10,7 @@ use super::expression::KeyTest;
 use super::grouping::FilterColumns;
 use super::key::Key;
 use super::key_list::NamedList;
+use super::named_rows::NamedRows;
 use super::part::{BinRange, FilterPart};
 use super::predicate::{Condition, ElementTest, Join, Predicate, Quantifier, Within};
 use super::ranges::KeyRanges;
@@ -96,7 +97,7 @@ enum Undecided<'c, 'p> {
     Elements(Vec<(i32, &'p FilterPart)>, &'c ElementTest),
     /// With the part of each field.
     Tuples(Vec<Option<&'p FilterPart>>, &'c [i32], &'c NamedList),
-    InSegments(&'c [ObjectId]),
+    InSegments(&'c NamedRows),
     Not(Box<Self>),
     Joined(Join, Vec<Self>),
 }
@@ -129,7 +130,7 @@ impl<'c, 'p> Undecided<'c, 'p> {
             Condition::Tuples(fields, list) => {
                 Self::Tuples(fields.iter().map(|field| part_of(*field)).collect(), fields, list)
             }
-            Condition::InSegments(segments) => Self::InSegments(segments),
+            Condition::InSegments(rows) => Self::InSegments(rows),
             Condition::Not(condition) => Self::new(condition, part_of).negated(),
             Condition::Joined(join, operands) => {
                 let mut open = Vec::new();
@@ -207,10 +208,7 @@ impl<'c, 'p> Undecided<'c, 'p> {
                     ElementSearch { reads, object, parts: parts.1, test }.rows()
                 })?)
             }
-            Self::InSegments(segments) => {
-                return Self::Constant(segments.binary_search(&object).is_ok())
-                    .run(reads, object, among);
-            }
+            Self::InSegments(rows) => return rows.of(reads, object, among),
             Self::Tuples(parts, fields, list) => {
                 // Without any part, all rows have the tuple of the first.
                 let rows = parts.iter().flatten().next().map(|part| part.rows);

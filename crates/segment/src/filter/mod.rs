@@ -27,6 +27,7 @@ mod keyed;
 mod layers;
 mod lookup;
 mod measuring;
+mod named_rows;
 mod nesting;
 mod number;
 mod numbered;
@@ -85,6 +86,7 @@ pub mod bound {
     pub use super::elements::{ElementColumn, TestedList};
     pub use super::expression::{Function, lower};
     pub use super::key::{float_of_rank, float_rank};
+    pub use super::named_rows::NamedRows;
     pub use super::nesting::{fields_in, up_to_list};
     pub use super::number::{Exact, MAX_DIGITS, digits_cast_to, rounded_digits};
     pub use super::pattern::{Pattern, PatternPiece};

@@ -12,6 +12,7 @@ use super::elements::{LAYERS, TestedList};
 use super::expression::{Expression, KeyTest, ValueTest};
 use super::key::KeyRef;
 use super::key_list::NamedList;
+use super::named_rows::NamedRows;
 use super::pattern::Pattern;
 use super::ranges::KeyRanges;
 use crate::nested::nested;
@@ -42,15 +43,19 @@ impl Predicate {
         Self(Condition::joined(Join::All, filter.map(|it| it.0).into_iter().chain([further])))
     }
 
-    /// The only segments in which a row may pass, if it names some.
-    pub fn segments(&self) -> Option<&[ObjectId]> {
-        let operands = match &self.0 {
-            Condition::Constant(false) => return Some(&[]),
+    /// The conditions that a row must all meet.
+    pub fn conjuncts(&self) -> &[Condition] {
+        match &self.0 {
             Condition::Joined(Join::All, operands) => operands,
             condition => std::slice::from_ref(condition),
-        };
-        operands.iter().find_map(|it| match it {
-            Condition::InSegments(segments) => Some(&segments[..]),
+        }
+    }
+
+    /// The only segments in which a row may pass, if it names some.
+    pub fn segments(&self) -> Option<&[ObjectId]> {
+        self.conjuncts().iter().find_map(|it| match it {
+            Condition::Constant(false) => Some(&[][..]),
+            Condition::InSegments(rows) => Some(rows.segments()),
             _ => None,
         })
     }
@@ -85,8 +90,8 @@ pub enum Condition {
     Scanned(Within, KeyTest),
     /// The row's [tuple](super::FilterColumns::select_tuples) of these fields is in the list.
     Tuples(Arc<[i32]>, NamedList),
-    /// The row lies in a segment that has one of these ascending [ids](crate::Segment::parts_id).
-    InSegments(Arc<[ObjectId]>),
+    /// The row is one of these.
+    InSegments(NamedRows),
     /// The field's value is in the list.
     Listed(i32, NamedList),
     /// Some elements of a list meet a condition.

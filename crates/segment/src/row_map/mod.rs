@@ -196,6 +196,21 @@ impl RowMap {
         visited.map(drop)
     }
 
+    /// Visits the `rows`, each with its index into [`Self::files`] and its position. Takes one wave.
+    pub fn for_each_place(
+        &self,
+        reads: &Reads,
+        rows: &RowSet,
+        mut visit: impl FnMut(u32, (u32, u64)),
+    ) -> Result<()> {
+        let mut located = Ok(());
+        self.for_each_ordinal(reads, rows, |row, ordinal| match self.locate(ordinal) {
+            Ok(place) => visit(row, place),
+            Err(error) => located = Err(error),
+        })?;
+        located
+    }
+
     /// The `count` rows of `among` with the lowest addresses beyond `after`, in address order.
     /// Takes one wave, and reads only the blocks that could hold one of them.
     pub fn first(

@@ -423,6 +423,11 @@ impl SegmentEntry {
         self.supplements.iter().fold(rows, |id, it| ObjectId::derived((id, it.stored.id)))
     }
 
+    /// The [`Segment::parts_id`] that it has once it is mounted.
+    pub fn parts_id(&self) -> ObjectId {
+        Segment::id_of_parts(self.column_objects().map(|it| it.id))
+    }
+
     /// The objects that hold its columns: the segment, and then its supplements.
     pub fn column_objects(&self) -> impl Iterator<Item = ObjectRef> {
         [self.segment].into_iter().chain(self.supplements.iter().map(|it| it.stored))

@@ -1,10 +1,10 @@
-//! `--follow`: asks what is new since each answer's snapshot. The nodes keep nothing for it.
+//! `--follow`: asks what is new since each answer's snapshot and time. The nodes keep nothing for it.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use iceberg::spec::MAIN_BRANCH;
-use lakepin_query::api::{AnswerBody, Priority, SearchRequest, SnapshotChoice};
+use lakepin_query::api::{AnswerBody, Priority, SearchRequest, Since, SnapshotChoice};
 
 use super::output::Output;
 use super::{ApiClient, CUT_OFF, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS, page, summary};
@@ -18,7 +18,7 @@ pub async fn run(
     mut client: ApiClient,
     mut output: Output,
 ) -> anyhow::Result<()> {
-    let mut since = request.since.clone().context(exit::usage("--follow needs --since"))?;
+    let since = request.since.clone().context(exit::usage("--follow needs --since"))?;
     let takes_head = matches!(request.snapshot, None | Some(SnapshotChoice::AtLeast(_)));
     for (is_broken, rule) in [
         (
@@ -38,17 +38,34 @@ pub async fn run(
     request.limit.get_or_insert(EXPORT_PAGE_HITS);
     request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     request.priority.get_or_insert(Priority::Bulk);
-    if matches!(&since.snapshot, SnapshotChoice::Ref(name) if name == MAIN_BRANCH) {
-        since.snapshot = newest_indexed(&request, &mut client).await?;
+    let from_main = matches!(&since.snapshot, SnapshotChoice::Ref(name) if name == MAIN_BRANCH);
+    if from_main {
+        let newest = newest_indexed(&request, &mut client).await?;
+        request.since = after(&since, &newest).map(|it| Since { now: since.now, ..it });
     }
+    let mut last = None;
     loop {
-        let round = SearchRequest { since: Some(since.clone()), ..request.clone() };
-        let (hits, answer) = write_pages(round, &mut client, &mut output, may_shrink).await?;
+        let round = write_pages(request.clone(), &mut client, &mut output, may_shrink).await;
+        let (hits, answer) = round.inspect_err(|_| last.iter().for_each(tell_how_to_go_on))?;
         if hits > 0 {
             eprint!("{}", summary::describe(hits, &answer)?);
         }
-        since.snapshot = snapshot_of(answer)?;
+        request.since = after(&since, &answer);
+        last = Some(answer);
         tokio::time::sleep(ASK_EVERY).await;
+    }
+}
+
+/// What is new after an `answer`. If the table had no snapshot, every match is.
+fn after(since: &Since, answer: &AnswerBody) -> Option<Since> {
+    let snapshot = SnapshotChoice::Exact(answer.snapshot.as_ref()?.id);
+    Some(Since { snapshot, key: since.key.clone(), now: answer.now })
+}
+
+fn tell_how_to_go_on(last: &AnswerBody) {
+    if let Some(snapshot) = &last.snapshot {
+        let time = last.now.map(|it| format!(" --since-now {it:?}")).unwrap_or_default();
+        eprintln!("all matches were given up to --since {}{time}", snapshot.id);
     }
 }
 
@@ -56,7 +73,7 @@ pub async fn run(
 async fn newest_indexed(
     request: &SearchRequest,
     client: &mut ApiClient,
-) -> anyhow::Result<SnapshotChoice> {
+) -> anyhow::Result<AnswerBody> {
     let no_hits = SearchRequest {
         limit: Some(0),
         snapshot: request.snapshot.clone(),
@@ -64,11 +81,7 @@ async fn newest_indexed(
         deadline_ms: request.deadline_ms,
         ..SearchRequest::default()
     };
-    snapshot_of(client.answer(&no_hits).await?)
-}
-
-fn snapshot_of(answer: AnswerBody) -> anyhow::Result<SnapshotChoice> {
-    Ok(SnapshotChoice::Exact(answer.snapshot.context("the table has no snapshot")?.id))
+    client.answer(&no_hits).await
 }
 
 /// Writes each page that has hits. It gives their number, and the rest of the answer.

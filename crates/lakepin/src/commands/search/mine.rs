@@ -173,10 +173,11 @@ struct Written {
     rows: usize,
 }
 
-pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     let is_whole = "--allow-partial cannot hold, since a mined set is whole or fails";
     ensure!(!args.query.allow_partial, exit::usage(is_whole));
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
+    args.query.find_tags(&client).await?;
     let mut order = args.order(&mut client, settings).await?;
     let (file, destination) = Destination::open_to_rewind(&args.output, args.retries, settings)?;
     if let Some(name) = &args.keep {

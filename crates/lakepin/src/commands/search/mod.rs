@@ -15,6 +15,7 @@ mod places;
 mod query;
 mod record;
 mod repeat;
+mod snapshot_text;
 mod summary;
 mod sweeper;
 mod trust;
@@ -55,8 +56,8 @@ pub struct Args {
     /// Query nodes. After a failure the next is tried
     #[arg(long, value_name = "URL,…", value_delimiter = ',', default_value = super::DEFAULT_ADDRESS)]
     url: Vec<String>,
-    /// How often to try again after a failure that may pass
-    #[arg(long, value_name = "N", default_value_t = 3)]
+    /// How often to try again after a failure that may pass. With --follow the default is 15, which takes a minute
+    #[arg(long, value_name = "N", default_value_t = 3, default_value_if("follow", "true", "15"))]
     retries: u32,
     /// Fetch every page of one snapshot. --limit is then the size of a page
     #[arg(long)]
@@ -89,8 +90,9 @@ pub struct Args {
     query: query::QueryArgs,
 }
 
-pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
+    args.query.find_tags(&client).await?;
     if args.follow {
         let output = Output::create(args.format, None, args.retries, settings)?;
         return follow::run(args.query.request(&args.table)?, client, output).await;

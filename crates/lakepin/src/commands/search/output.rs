@@ -235,6 +235,18 @@ impl Output {
 
     /// The same for a reader that waits. An answer without hits writes nothing but a CSV's header.
     pub fn write_news(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
+        if let Some((csv, header)) = self.format.csv().zip(self.columns.as_ref()) {
+            // The header cannot change, so a column that the table has gained is left out.
+            let (hits, answer) = read_arrow(&body, None)?;
+            let places = header.fields().iter().map(|field| {
+                let lost = format!("the table has lost the CSV's column `{}`", field.name());
+                hits.schema().index_of(field.name()).ok().context(exit::usage(lost))
+            });
+            let hits = hits.project(&places.collect::<anyhow::Result<Vec<_>>>()?)?;
+            csv.write_rows(&hits, &mut self.sink)?;
+            self.sink.flush()?;
+            return Ok((hits.num_rows() as u64, answer));
+        }
         if self.media_type() != ARROW_STREAM {
             let answer: AnswerBody = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
             if answer.hits.is_empty() {

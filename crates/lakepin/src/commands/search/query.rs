@@ -14,7 +14,8 @@ use lakepin_query::api::{
 };
 use serde::de::DeserializeOwned;
 
-use super::vector_file;
+use super::snapshot_text::SnapshotText;
+use super::{ApiClient, vector_file};
 use crate::commands::column_list::{ColumnList, names};
 use crate::exit;
 
@@ -60,12 +61,15 @@ pub struct QueryArgs {
     /// Join another table by these filter columns, so that ALIAS.COL can be selected, tested and counted. It may be repeated
     #[arg(long, value_name = "ALIAS=TABLE:COL,…", value_parser = joined_table)]
     join: Vec<(String, JoinedTable)>,
-    /// Only rows whose key matched no row in this earlier snapshot: its id, an ISO 8601 time or a tag
-    #[arg(long, value_name = "ID|TIME|TAG", allow_negative_numbers = true)]
-    since: Option<String>,
+    /// Only rows whose key matched no row in this earlier snapshot: a tag if the table has it, or else an id or an ISO 8601 time
+    #[arg(long, value_name = "ID|TIME|TAG", allow_negative_numbers = true, value_parser = SnapshotText::with_times)]
+    since: Option<SnapshotText>,
     /// The filter columns that tell which rows are the same, for --since
     #[arg(long, value_name = "COL,…")]
     since_key: Option<Vec<ColumnList>>,
+    /// What now() stands for in the snapshot of --since, as a follower prints it [default: the same as --now]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since_now: Option<DateTime<Utc>>,
     /// What now() stands for in filters, such as 2027-01-04T10:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     now: Option<DateTime<Utc>>,
@@ -87,9 +91,9 @@ pub struct QueryArgs {
     /// Answer from the snapshot that was the head at this ISO 8601 time, by default in UTC
     #[arg(long, value_name = "TIME", group = "when", value_parser = parse_time)]
     as_of: Option<chrono::DateTime<chrono::Utc>>,
-    /// Answer the subqueries and joins of this table from the snapshot with this id, or of this tag. It may be repeated
+    /// Answer the subqueries and joins of this table from the snapshot of this tag, or else with this id. It may be repeated
     #[arg(long, value_name = "TABLE=ID|TAG", value_parser = side_snapshot)]
-    side_snapshot: Vec<(String, SideSnapshot)>,
+    side_snapshot: Vec<(String, SnapshotText)>,
     /// Accept a snapshot that was the head this long ago, as in an outage [default: 60,000]
     #[arg(long, value_name = "MS")]
     max_staleness_ms: Option<u64>,
@@ -160,6 +164,22 @@ pub struct QueryArgs {
 }
 
 impl QueryArgs {
+    /// Reads each flag that names a tag as that tag, whatever else it may look like.
+    pub async fn find_tags(&mut self, client: &ApiClient) -> anyhow::Result<()> {
+        if let Some(table) =
+            self.side_snapshot.iter().map(|it| it.0.to_lowercase()).duplicates().next()
+        {
+            bail!(exit::usage(format!("--side-snapshot names {table} twice")));
+        }
+        if let Some(text) = &mut self.since {
+            text.prefer_tag(client.clone()).await.context("--since")?;
+        }
+        for (table, text) in &mut self.side_snapshot {
+            text.prefer_tag(client.for_table(table)).await.context("--side-snapshot")?;
+        }
+        Ok(())
+    }
+
     /// The request that the flags make of `table`.
     pub fn request(&self, table: &TableName) -> anyhow::Result<SearchRequest> {
         self.applied_to(self.base()?, table)
@@ -269,19 +289,18 @@ impl QueryArgs {
         if self.as_of.is_some() && (base.snapshot.is_some() || base.reading.is_some()) {
             side_snapshots.retain(|_, it| it.as_ref().is_some_and(|it| it.schema_id().is_none()));
         }
-        if let Some(table) =
-            self.side_snapshot.iter().map(|it| it.0.to_lowercase()).duplicates().next()
-        {
-            bail!(exit::usage(format!("--side-snapshot names {table} twice")));
+        for (table, text) in self.side_snapshot {
+            side_snapshots.insert(table, Some(SideSnapshot::Chosen(text.choice)));
         }
-        side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
         if let Some(alias) = self.join.iter().map(|it| &it.0).duplicates().next() {
             bail!(exit::usage(format!("--join names {alias} twice")));
         }
+        let now = self.since_now.or(base.since.as_ref().and_then(|it| it.now));
         let (earlier, key) = base.since.map(|it| (it.snapshot, it.key)).unzip();
-        let earlier = self.since.as_deref().map(earlier_snapshot).or(earlier);
+        let earlier = self.since.map(|it| it.choice).or(earlier);
         let since = match (earlier, names(&self.since_key).or(key)) {
-            (Some(snapshot), Some(key)) => Some(Since { snapshot, key }),
+            (Some(snapshot), Some(key)) => Some(Since { snapshot, key, now }),
+            (None, None) if now.is_some() => bail!(exit::usage("--since-now needs --since")),
             (None, None) => None,
             _ => bail!(exit::usage("--since and --since-key need each other")),
         };
@@ -348,22 +367,10 @@ fn joined_table(flag: &str) -> Result<(String, JoinedTable), String> {
     Ok((alias.trim().to_owned(), JoinedTable { table: table.trim().to_owned(), on }))
 }
 
-fn earlier_snapshot(flag: &str) -> SnapshotChoice {
-    match (flag.trim().parse(), parse_time(flag)) {
-        (Ok(id), _) => SnapshotChoice::Exact(SnapshotId(id)),
-        (_, Ok(time)) => SnapshotChoice::AsOf(time),
-        _ => SnapshotChoice::Ref(flag.trim().to_owned()),
-    }
-}
-
-fn side_snapshot(flag: &str) -> Result<(String, SideSnapshot), &'static str> {
+fn side_snapshot(flag: &str) -> Result<(String, SnapshotText), &'static str> {
     let (table, name) =
         flag.split_once('=').ok_or("write a table, = and a snapshot's id or a tag")?;
-    let choice = match name.trim().parse() {
-        Ok(id) => SnapshotChoice::Exact(SnapshotId(id)),
-        Err(_) => SnapshotChoice::Ref(name.trim().to_owned()),
-    };
-    Ok((table.trim().to_owned(), SideSnapshot::Chosen(choice)))
+    Ok((table.trim().to_owned(), SnapshotText::new(name)))
 }
 
 /// One without a name has its SQL for a name.

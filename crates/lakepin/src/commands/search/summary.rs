@@ -49,6 +49,7 @@ fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow:
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
     lines.extend(answer.since.as_ref().map(since));
+    lines.extend(answer.now.map(|it| format!("now(): {it:?}")));
     lines.extend(sides(&answer.side_snapshots));
     lines.extend(answer.staleness_ms.map(staleness));
     lines.extend(answer.left_out.as_ref().map(left_out));

@@ -59,6 +59,7 @@ impl Repeat {
         let mut repeat = is_approximate.then(|| Self {
             fields: digest(&asked)
                 ^ search.since.as_ref().map_or(0, |it| digest(&it.key))
+                ^ search.since.as_ref().and_then(|it| it.now).map_or(0, |it| digest(&it))
                 ^ mining.per.iter().next().map_or(0, |per| digest(&per))
                 ^ search.join.iter().fold(0, |all, joined| all ^ digest(&joined)),
             is_fused: rank.is_some(),

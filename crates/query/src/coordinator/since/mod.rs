@@ -1,36 +1,38 @@
 //! `since`: narrows a query's filter to the rows whose keys did not match in an earlier snapshot.
 //!
-//! A row that both versions have in one segment matched then if it matches now. So only the other segments,
-//! the *changed* ones, can hold new rows. The earlier version is asked only for the keys that those have: first
-//! by their bounds, which settles keys that rise with time, and then by their values.
+//! A row that both versions have matched then if it matches now, unless `now()` has moved past it. So only
+//! such rows and those that were written since can be new. The earlier version is asked only for the keys that
+//! these *candidates* have: first by their bounds, which settles keys that rise with time, and then by their values.
 
-use std::sync::Arc;
+mod earlier;
+mod written;
 
-use foldhash::HashMap;
 use futures::future::try_join_all;
 use itertools::{Itertools, izip};
-use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_segment::filter::bound::{Condition, Join, KeyRanges, up_to_list};
+use lakepin_segment::RowSet;
+use lakepin_segment::filter::bound::{Condition, Join, KeyRanges, NamedRows};
 use lakepin_segment::filter::{
     Expression, Extent, Predicate, Selected, check_single_valued, resolve_indexed,
 };
-use lakepin_segment::{Mask, Segment};
 use lakepin_sql::{Context, tables_of_subqueries};
-use lakepin_version::SegmentEntry;
 
+use self::earlier::EarlierQuery;
+use self::written::Changes;
 use super::aim::Aim;
+use super::aside::Aside;
 use super::cursor::PagingProgress;
 use super::examples::ExampleFinder;
 use super::keys::{FoundKeys, KeyFinder};
-use super::plan::{Plan, RankBy, bad, is_short};
+use super::plan::{Plan, RankBy, VectorPlan, bad, is_short};
 use super::query::{Query, planned_by};
 use super::sides::{Side, of_since};
 use super::source::Source;
 use crate::api::{ErrorCode, QueryError, SearchRequest, Since};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
-use crate::mount::View;
-use crate::protocol::{Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors};
+use crate::protocol::{
+    Example, Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors,
+};
 
 pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
                               that table what is new, and filter by the keys that it gives";
@@ -51,6 +53,19 @@ enum Failed {
     Then(Failure),
 }
 
+type Outcome<T> = std::result::Result<T, Failed>;
+
+/// How much there is to compare.
+struct Survey {
+    candidates: Condition,
+    /// How many of them match.
+    new_rows: usize,
+    /// Those of each column of the key, in their segments.
+    bounds: Vec<Bounds>,
+    /// How many rows within those matched in the earlier snapshot.
+    old_rows: usize,
+}
+
 /// One query's look at two snapshots.
 struct Comparison<'a> {
     query: &'a Query<'a>,
@@ -58,6 +73,7 @@ struct Comparison<'a> {
     now: &'a Source,
     then: &'a Source,
     key: &'a [i32],
+    earlier: EarlierQuery,
 }
 
 /// Refuses what `since` cannot go with, before any of it is read.
@@ -88,9 +104,10 @@ pub async fn narrow(
         check_ancestry(now, &then.source).await?;
     }
     let are_new = loop {
-        let comparison = Comparison { query, finder, now, then: &then.source, key: &key };
-        let check = || planned_by(deadline, || comparison.check_columns(context));
-        node.compute(is_short(query.request), check).await??;
+        let bind = || EarlierQuery::new(query, (since, &key, context), (view, &then.source.view));
+        let earlier =
+            node.compute(is_short(query.request), || planned_by(deadline, bind)).await??;
+        let comparison = Comparison { query, finder, now, then: &then.source, key: &key, earlier };
         match comparison.new_rows().await {
             Ok(condition) => break condition,
             Err(Failed::Now(it) | Failed::Then(it)) if it.is_too_large() => {
@@ -138,85 +155,79 @@ fn too_large(request: &SearchRequest) -> QueryError {
 }
 
 impl Comparison<'_> {
-    /// The earlier version must index each column that decides a match, and with the values that it has now,
-    /// unless its snapshot lacked it.
-    fn check_columns(&self, context: &Context) -> std::result::Result<(), QueryError> {
-        let (now, then, plan) = (&self.now.view, &self.then.view.root, &self.query.plan);
-        // A field that an older list has gained was a list of nulls, which is not null.
-        let was_null = |field: i32| {
-            let path = up_to_list(now.schema(), field.abs());
-            path.iter().all(|it| it.initial_default.is_none())
-                && path.last().is_some_and(|it| then.snapshot_schema.field_by_id(it.id).is_none())
-        };
-        let alike = then.columns_in(now.schema());
-        let is_known = |field: &i32| alike.filters.contains(field) || was_null(*field);
-        let searched = plan.matching.text.iter().flat_map(|text| text.columns());
-        let texts = now.columns().texts.iter().filter(|it| !alike.texts.contains(it));
-        let texts = texts.map(|it| it.field).collect_vec();
-        let vector = match &plan.ranking {
-            RankBy::Nearest(vector) => Some(vector.column),
-            _ => None,
-        };
-        let has_other_length = |field: &i32| {
-            then.dimensions.get(field).is_some_and(|it| Some(it) != now.root.dimensions.get(field))
-        };
-        let vector = vector.filter(|it| !alike.vectors.contains(it) || has_other_length(&it.field));
-        let mut lacking = (self.key.iter().copied().filter(|field| !is_known(field)))
-            .chain(searched.map(|it| it.field).filter(|field| texts.contains(field)))
-            .chain(vector.map(|it| it.field));
-        let refused = |what: &str| {
-            let cause = format!(
-                "the index of that snapshot lacks {what}, or searches it in another way: name a \
-                 snapshot from after the last `lakepin index alter` or change of that column"
-            );
-            bad("since.snapshot", cause)
-        };
-        if let Some(field) = lacking.find(|field| !was_null(*field)) {
-            return Err(refused(&format!(
-                "`{}`",
-                now.schema().name_by_field_id(field).unwrap_or("?")
-            )));
-        }
-        let known = now.columns().filters.iter().copied().filter(is_known).collect_vec();
-        match &self.query.request.filter {
-            Some(sql) if plan.matching.filter.is_some() && known != now.columns().filters => {
-                let bound = lakepin_sql::predicate_at(sql, now.schema(), &known, context);
-                bound.map(drop).map_err(|_| refused("a column of the filter"))
+    /// What a matching row must also meet to be new.
+    async fn new_rows(&self) -> Outcome<Condition> {
+        let changes =
+            Changes::between(&self.now.view, &self.then.view, self.earlier.reads_alike).await?;
+        let survey = self.survey(changes.by_segments()).await?;
+        let Some(cost) = changes.cost_of_places() else { return self.compared(survey).await };
+        if survey.new_rows.min(survey.old_rows) <= cost {
+            match self.compared(survey).await {
+                Err(Failed::Now(it) | Failed::Then(it)) if it.is_too_large() => {}
+                outcome => return outcome,
             }
-            _ => Ok(()),
         }
+        let written = Box::pin(changes.by_places(self.finder.node)).await?;
+        self.compared(self.survey(written).await?).await
     }
 
-    /// What a matching row must also meet to be new.
-    async fn new_rows(&self) -> std::result::Result<Condition, Failed> {
-        let Self { finder, now, then, key, .. } = *self;
-        let changed = self.changed_segments().await?;
-        if changed.is_empty() {
-            return Ok(Condition::Constant(false));
+    /// Which rows may be new: those that were `written`, and those that have come to match with time.
+    async fn candidates(&self, written: NamedRows) -> Result<Condition> {
+        let aged = self.earlier.passes_only_now(self.query.plan.matching.filter.as_ref());
+        if aged == Condition::Constant(false) {
+            return Ok(among_rows(written));
         }
-        let is_changed = Condition::InSegments(changed);
-        let candidates = self.matching(is_changed.clone());
-        let (new_rows, bounds) = self.bounds(now, candidates.clone()).await.map_err(Failed::Now)?;
-        let of_columns = izip!(key, &bounds).map(|(field, it)| it.condition(*field));
-        let mut alike = self.matching(all(of_columns));
-        then.view.check_confines(finder.time.end).await.map_err(Failed::Then)?;
-        let (old_rows, _) = self.bounds(then, alike.clone()).await.map_err(Failed::Then)?;
-        if old_rows == 0 {
-            return Ok(is_changed);
-        }
+        let (entries, matching) = (&self.now.view.root.segments, self.matching_now(aged.clone()));
+        // To name the segments spares the others a call.
+        let aside = Aside::new(self.finder.node, &self.now.view, self.finder.time.clone());
+        let holders = aside.directory().steady_segments(matching.filter.as_ref(), None).await?;
+        self.finder.traces.lock().push(aside.dispatch.finish().0);
+        let holders = holders.iter().map(|index| entries[index as usize].parts_id());
+        let segments = holders.chain(written.segments().iter().copied()).unique();
+        let in_those = among_rows(NamedRows::new(segments.map(|id| (id, None))));
+        Ok(all([in_those, Condition::joined(Join::Any, [among_rows(written), aged])]))
+    }
 
+    /// Counts the candidates, and the earlier matches within their keys' bounds.
+    async fn survey(&self, written: NamedRows) -> Outcome<Survey> {
+        let Self { finder, now, then, key, .. } = *self;
+        let candidates = self.candidates(written).await.map_err(Failed::Now)?;
+        if candidates == Condition::Constant(false) {
+            return Ok(Survey { candidates, new_rows: 0, old_rows: 0, bounds: Vec::new() });
+        }
+        let matching = self.matching_now(candidates.clone());
+        let (new_rows, bounds) = self.bounds(now, matching).await.map_err(Failed::Now)?;
+        then.view.check_confines(finder.time.end).await.map_err(Failed::Then)?;
+        let alike = self.matching_then(within(key, &bounds));
+        let (old_rows, _) = self.bounds(then, alike).await.map_err(Failed::Then)?;
+        Ok(Survey { candidates, new_rows, old_rows, bounds })
+    }
+
+    /// The candidates whose keys no earlier match has.
+    async fn compared(&self, survey: Survey) -> Outcome<Condition> {
+        let Survey { candidates, new_rows, old_rows, bounds } = survey;
+        if old_rows == 0 {
+            return Ok(candidates);
+        }
+        let Self { finder, now, then, key, .. } = *self;
         let Plan { ranking, max_distance, matching, .. } = &self.query.plan;
-        let mut sought = SoughtKeys::Within(bounds[0].keys.clone());
+        let (mut sought, mut has_key) =
+            (SoughtKeys::Within(bounds[0].keys.clone()), within(key, &bounds));
         if max_distance.is_some() || old_rows > MOST_UNLISTED_ROWS.min(2 * new_rows) {
-            let values =
-                key.iter().map(|field| finder.keys(now, candidates.clone(), values_of(*field)));
+            let rows = self.matching_now(candidates.clone());
+            let values = key.iter().map(|field| finder.keys(now, rows.clone(), values_of(*field)));
             let values = try_join_all(values).await.map_err(Failed::Now)?;
             sought = SoughtKeys::Listed(values[0].list.clone());
             // One column's keys are sought one by one, which costs less than to find all their rows.
             if max_distance.is_some() || key.len() > 1 {
-                alike = self.matching(all(izip!(key, values).map(|(field, it)| among(*field, it))));
+                has_key = all(izip!(key, values).map(|(field, it)| among(*field, it)));
             }
         }
+        if let RankBy::Nearest(vector) = ranking {
+            let examples = Box::pin(self.earlier_examples(vector)).await?;
+            has_key = all([has_key, among_rows(examples).is(false)]);
+        }
+        let mut alike = self.matching_then(has_key);
         if let (RankBy::Nearest(vector), Some(_)) = (ranking, max_distance) {
             let examples = ExampleFinder { needs_all_within: true, ..self.query.examples() };
             let aim = Box::pin(examples.aim(vector)).await.map_err(Failed::Now)?;
@@ -231,11 +242,48 @@ impl Comparison<'_> {
         };
         let matched = match (key, finder.keys(then, alike, selecting).await.map_err(Failed::Then)?)
         {
-            (_, found) if found.list.count() == 0 && !found.has_null => return Ok(is_changed),
+            (_, found) if found.list.count() == 0 && !found.has_null => return Ok(candidates),
             ([field], found) => among(*field, found),
             (_, found) => Condition::Tuples(key.into(), found.list),
         };
-        Ok(all([is_changed, matched.is(false)]))
+        Ok(all([candidates, matched.is(false)]))
+    }
+
+    /// The rows that were no hits in the earlier snapshot, since they were the examples there. Each is the
+    /// example's own row if the earlier version has its segment, and else the one row that its filter picks.
+    async fn earlier_examples(&self, vector: &VectorPlan) -> Outcome<NamedRows> {
+        let (picks, field) = ([&vector.like[..], &vector.unlike].concat(), vector.column.field);
+        let (now, then) = (&self.now.view.root.segments, &self.then.view.root.segments);
+        if picks.is_empty() || self.then.view.schema().field_by_id(field).is_none() {
+            return Ok(NamedRows::new([]));
+        }
+        let present = self.query.examples().picked_rows(fastrand::u64(..), &picks, field).await;
+        let own_row = |example: &Example| {
+            let RowId { segment, number } = example.row;
+            let id = now[segment as usize].segment.id;
+            Some(RowId { segment: then.iter().position(|it| it.segment.id == id)? as u32, number })
+        };
+        let (mut rows, mut open) = (Vec::new(), Vec::new());
+        for (picked, pick) in izip!(present.map_err(Failed::Now)?, picks) {
+            match picked.first().and_then(own_row) {
+                Some(row) => rows.push(row),
+                None => open.push(pick),
+            }
+        }
+        if !open.is_empty() {
+            if !self.earlier.can_pick {
+                return Err(Failed::Now(earlier::lacks("a column that picks an example").into()));
+            }
+            let pick = async |query: &Query<'_>| {
+                query.examples().picked_rows(fastrand::u64(..), &open, field).await
+            };
+            let picked = self.asked_then(pick).await.map_err(Failed::Then)?;
+            rows.extend(picked.iter().filter_map(|it| Some(it.iter().exactly_one().ok()?.row)));
+        }
+        let by_segment = rows.into_iter().map(|it| (it.segment, it.number)).into_group_map();
+        Ok(NamedRows::new(by_segment.into_iter().map(|(index, numbers)| {
+            (then[index as usize].parts_id(), Some(RowSet::from_iter(numbers)))
+        })))
     }
 
     /// How many rows of a `source` are `matching`, and the bounds of each column of the key in their segments.
@@ -249,50 +297,49 @@ impl Comparison<'_> {
     }
 
     /// The rows that pass the query's filter and text, and a `further` condition.
-    fn matching(&self, further: Condition) -> Matching {
+    fn matching_now(&self, further: Condition) -> Matching {
         let Matching { filter, text, .. } = &self.query.plan.matching;
         let filter = Some(Predicate::both(filter.clone(), further));
         Matching { filter, text: text.clone(), ..Matching::default() }
     }
 
-    /// The segments that may have a live row which the earlier version lacks, by their ascending ids.
-    async fn changed_segments(&self) -> std::result::Result<Arc<[ObjectId]>, Failed> {
-        let (now, then) = (&self.now.view, &self.then.view);
-        let id_of =
-            |entry: &SegmentEntry| Segment::id_of_parts(entry.column_objects().map(|it| it.id));
-        let masks: HashMap<_, _> =
-            then.root.segments.iter().map(|it| (id_of(it), it.mask)).collect();
-        let open = async |view: &View, mask: ObjectRef| view.objects.open(mask, Mask::open).await;
-        // A version that was built from a later one has masks for the rows that came after its snapshot.
-        let if_changed = async |entry: &SegmentEntry| {
-            let is_changed = match (masks.get(&id_of(entry)).copied(), entry.mask) {
-                (Some(None), _) => false,
-                (Some(Some(old)), Some(new)) if old == new => false,
-                (Some(Some(old)), Some(new)) => {
-                    let (old, new) = tokio::join!(open(then, old), open(now, new));
-                    let (old, new) = (old.map_err(Failed::Then)?, new.map_err(Failed::Now)?);
-                    old.dead().and_len(new.dead()) < old.dead().len()
-                }
-                _ => true,
-            };
-            Ok(is_changed.then(|| id_of(entry)))
-        };
-        let changed = try_join_all(now.root.segments.iter().map(if_changed).collect_vec()).await?;
-        Ok(changed.into_iter().flatten().sorted().collect())
+    /// The same in the earlier snapshot.
+    fn matching_then(&self, further: Condition) -> Matching {
+        let filter = Some(Predicate::both(self.earlier.filter.clone(), further));
+        Matching { filter, text: self.query.plan.matching.text.clone(), ..Matching::default() }
     }
 
     /// The `matching` rows of the earlier snapshot that lie within the ceiling of `aim`.
     async fn were_within(&self, aim: &Aim, matching: &Matching) -> Result<Vec<RowId>> {
-        let (finder, view) = (self.finder, &self.then.view);
-        if view.schema().field_by_id(aim.column.field).is_none() {
+        if self.then.view.schema().field_by_id(aim.column.field).is_none() {
             return Ok(Vec::new());
         }
+        let list =
+            async |query: &Query<'_>| query.within_distance().all_rows(aim, matching.clone()).await;
+        self.asked_then(list).await
+    }
+
+    /// What one `stage` of a query finds in the earlier snapshot.
+    async fn asked_then<T>(&self, stage: impl AsyncFnOnce(&Query) -> Result<T>) -> Result<T> {
+        let (finder, view) = (self.finder, &self.then.view);
         let (request, progress) = (SearchRequest::default(), PagingProgress::default());
         let query = Query::new(finder.node, view, &request, &progress, finder.time.clone())?;
-        let rows = query.within_distance().all_rows(aim, matching.clone()).await?;
+        let found = stage(&query).await?;
         finder.traces.lock().push(query.dispatch.finish().0);
-        Ok(rows)
+        Ok(found)
     }
+}
+
+fn among_rows(rows: NamedRows) -> Condition {
+    if rows.segments().is_empty() {
+        Condition::Constant(false)
+    } else {
+        Condition::InSegments(rows)
+    }
+}
+
+fn within(key: &[i32], bounds: &[Bounds]) -> Condition {
+    all(izip!(key, bounds).map(|(field, it)| it.condition(*field)))
 }
 
 fn all(conditions: impl IntoIterator<Item = Condition>) -> Condition {

@@ -1,0 +1,159 @@
+"""A follower gives each new match once, in both clients."""
+
+import itertools
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+
+import pyarrow as pa
+from changes import writer
+from harness import LAKEPIN, Refused, eventually, known_bug
+from harness.relay import Cut, Relay
+from pyiceberg.types import StringType
+from test_since import head_of, since
+
+import lakepin
+
+
+def rows_of(ids, at=datetime(2020, 1, 1, tzinfo=UTC)):
+    times = pa.array([at] * len(ids), pa.timestamp("us", "UTC"))
+    return pa.table({"frame_id": pa.array(ids, pa.int64()), "at": times})
+
+
+def indexed(lake, service, name, ids):
+    table = lake.create_table(name, rows_of(ids))
+    service.index(table, "--filter=frame_id,at")
+    return table
+
+
+@contextmanager
+def following(lake, url, name, path, *flags):
+    """Gives a function that waits for so many lines."""
+    command = [LAKEPIN, "search", name, f"--url={url}", "--follow", "--since-key=frame_id", *flags]
+    with (
+        path.open("w") as output,
+        subprocess.Popen(command, stdout=output, env=lake.environment) as follower,
+    ):
+
+        def lines(count):
+            eventually(lambda: path.read_text().count("\n") >= count or follower.poll())
+            return path.read_text().splitlines()
+
+        try:
+            yield lines
+        finally:
+            follower.terminate()
+
+
+def first_in_python(url, name, count, **query):
+    with lakepin.Client(url, client=f"{name}-python") as client:
+        pages = client.table(name).follow(since_key="frame_id", every_s=0.1, **query)
+        rows = itertools.chain.from_iterable(page.to_list() for page in pages)
+        return [row["frame_id"] for row in itertools.islice(rows, count)]
+
+
+def answered(service, client):
+    listed = service.http.get(f"{service.urls[0]}/v1/queries").json()["clients"]
+    return sum(it["queries"] - it["failed"] for it in listed if client in it["client"])
+
+
+def ids_in(lines):
+    return [json.loads(line)["row"]["frame_id"] for line in lines]
+
+
+def test_rows_come_to_match_with_time(lake, service, tmp_path):
+    """W602."""
+    name, url = "followed.aging", service.urls[0]
+    table, sql = indexed(lake, service, name, [0]), "at < now()"
+    flags = [
+        f"--since={head_of(table)}",
+        f"--filter={sql}",
+        "--format=jsonl",
+        f"--client={name}-cli",
+    ]
+    with (
+        ThreadPoolExecutor() as threads,
+        following(lake, url, name, tmp_path / "rows", *flags) as lines,
+    ):
+        in_python = threads.submit(first_in_python, url, name, 2, since=head_of(table), filter=sql)
+        due = datetime.now(UTC) + timedelta(seconds=10)
+        writer.append(table, rows_of([1], due))
+        eventually(lambda: datetime.now(UTC) > due)
+        writer.append(table, rows_of([2]))
+        # So that it ends even if it has missed a row.
+        lines(1)
+        writer.append(table, rows_of([3]))
+        assert (sorted(in_python.result()), ids_in(lines(3))) == ([1, 2], [1, 2, 3])
+
+
+def test_a_table_is_followed_from_before_its_first_commit(lake, service, tmp_path):
+    """B651."""
+    name, url = "followed.empty", service.urls[0]
+    table = indexed(lake, service, name, [])
+    assert table.current_snapshot() is None
+    flags = ["--since=main", "--format=jsonl", f"--client={name}-cli"]
+    with (
+        ThreadPoolExecutor() as threads,
+        following(lake, url, name, tmp_path / "rows", *flags) as lines,
+    ):
+        in_python = threads.submit(first_in_python, url, name, 2, since={"ref": "main"})
+        eventually(lambda: all(answered(service, f"{name}-{it}") for it in ["cli", "python"]))
+        writer.append(table, rows_of([1]))
+        lines(1)
+        writer.append(table, rows_of([2]))
+        assert (in_python.result(), ids_in(lines(2))) == ([1, 2], [1, 2])
+
+
+def test_a_csv_keeps_its_columns(lake, service, tmp_path):
+    """B651."""
+    table = indexed(lake, service, "followed.csv", [0])
+    flags = [f"--since={head_of(table)}", "--format=csv"]
+    with following(lake, service.urls[0], "followed.csv", tmp_path / "rows", *flags) as lines:
+        lines(1)
+        table.update_schema().add_column("operator", StringType()).move_first("operator").commit()
+        writer.append(table, rows_of([1]).add_column(0, "operator", pa.array(["ann"])))
+        header, *rows = lines(2)
+        assert [it.split(",")[0] for it in [header, *rows]] == ['"frame_id"', "1"]
+        assert rows[0].count(",") == header.count(",")
+
+
+def test_the_command_outlasts_a_restart_of_its_node(lake, service, tmp_path):
+    """B651."""
+    table, relay = indexed(lake, service, "followed.cut", [0]), Relay(service.urls[0])
+    flags, cuts = [f"--since={head_of(table)}", "--format=jsonl"], iter(range(5))
+
+    def cut(_):
+        if next(cuts, None) is not None:
+            raise Cut
+
+    with (
+        relay.serving() as url,
+        following(lake, url, "followed.cut", tmp_path / "rows", *flags) as lines,
+    ):
+        writer.append(table, rows_of([1]))
+        lines(1)
+        relay.before = cut
+        writer.append(table, rows_of([2]))
+        assert ids_in(lines(2)) == [1, 2]
+
+
+def test_with_commits_a_round_outlasts_an_expiry(lake, service):
+    table = indexed(lake, service, "followed.expired", [0])
+    writer.append(table, rows_of([1]))
+    service.catch_up(table)
+    last = service.search(table, since=since(head_of(table)))["snapshot"]["id"]
+    writer.append(table, rows_of([2]))
+    service.catch_up(table)
+    writer.expire(table, int(last))
+    eventually(lambda: is_expired(service, table, last))
+    with known_bug("B651", "snapshot_expired: since.snapshot"):
+        assert len(service.search(table, 0, since=since(last))["hits"]) == 1
+
+
+def is_expired(service, table, snapshot):
+    try:
+        return not service.search(table, 0, snapshot={"exact": snapshot})
+    except Refused:
+        return True
