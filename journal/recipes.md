@@ -27,6 +27,6 @@ Two of the old losses were in the recipe's logic, and the statement guards again
 
 - The recipe no longer removes copies that share a `frame_id`. It refuses such a selection.
 - A user needs Spark, or must port three statements.
-- The statement checks the frame that stays in the snapshot that it reads. Nothing makes Spark's commit fail if another job deletes that frame in between, so the page says not to run the two at once.
+- The statement rewrites the frames that stay, so that its commit fails if another job has deleted one ([L616](bugs/L616-recipe-deletes-a-last-copy.md)).
 
 `tests/client/test_recipes_on_spark.py` runs the page's statements and commands on the real Spark, on a table with the kinds of values that PyIceberg changed.

@@ -3,6 +3,7 @@
 import json
 import re
 import shlex
+from threading import Event
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,6 +13,7 @@ import recipes
 from engines import Session, rest_lake
 from harness import eventually, vectors
 from harness.processes import REPOSITORY
+from harness.relay import Relay
 
 import lakepin
 
@@ -30,8 +32,13 @@ def lake(module_folder):
 
 
 @pytest.fixture(scope="module")
-def spark(lake):
-    return Session(lake, "spark")
+def relay(lake):
+    return Relay(lake.catalog_uri)
+
+
+@pytest.fixture(scope="module")
+def spark(lake, relay):
+    return Session(lake, "spark", lake.enter_context(relay.serving()))
 
 
 @pytest.fixture
@@ -57,7 +64,7 @@ def make(lake, service, spark, request, tmp_path):
 
         values = ", ".join(map(row, range(len(frames)), frames, axes))
         sql(
-            f"CREATE TABLE robots.frames TBLPROPERTIES ('write.delete.mode' = '{mode}') AS "
+            f"CREATE TABLE robots.frames TBLPROPERTIES ('write.merge.mode' = '{mode}') AS "
             f"SELECT *, {OTHER_COLUMNS} FROM VALUES {values} AS v(id, frame_id, embedding)"
         )
         table = lake.catalog.load_table(name)
@@ -89,6 +96,91 @@ def test_a_duplicate_stays_if_the_row_that_stood_for_it_is_gone(make, mode):
     own.sql("DELETE FROM robots.frames WHERE frame_id = 1")
     own.sql(recipes.DROP_DUPLICATES)
     assert set(own.rows()) == {0, 2}
+
+
+def race(spark, relay, slow, quick):
+    """Holds up the commit of the statement `slow` while `quick` runs. Gives the former's error."""
+    arrived, released = Event(), Event()
+
+    def hold(piece):
+        if b'"add-snapshot"' in piece and not arrived.is_set():
+            arrived.set()
+            released.wait()
+
+    relay.before = hold
+    spark.call("begin", slow)
+    try:
+        assert arrived.wait(120)
+        quick()
+    finally:
+        released.set()
+    return spark.call("end")
+
+
+@pytest.fixture
+def copies(spark, request):
+    """Makes a table of frames 1 to 4, in which 1 stays for 3. Those two lie in different files."""
+    name = "robots." + re.sub(r"\W", "_", request.node.name)
+
+    def copies(mode, version=2):
+        weakest = "".join(
+            f", 'write.{it}.mode' = '{mode}', 'write.{it}.isolation-level' = 'snapshot'"
+            for it in ["delete", "merge"]
+        )
+        spark.sql(
+            f"CREATE TABLE {name} (frame_id long, name string) "
+            f"TBLPROPERTIES ('format-version' = {version}{weakest})"
+        )
+        for first in [1, 3]:
+            rows = f"range({first}, {first + 2}, 1, 1)"
+            spark.sql(f"INSERT INTO {name} SELECT id, string(id) FROM {rows}")
+        spark.sql("CREATE OR REPLACE TEMPORARY VIEW duplicates AS SELECT 3L frame_id, 1L kept_id")
+        return name
+
+    return copies
+
+
+def frames_of(spark, name):
+    return sorted(frame for (frame,) in spark.sql(f"SELECT frame_id FROM {name}"))
+
+
+@pytest.mark.parametrize(
+    ("mode", "version", "how", "left"),
+    [
+        ("copy-on-write", 2, "frame_id = 1", [2, 3, 4]),
+        ("copy-on-write", 2, "by equality", [2, 3, 4]),
+        ("merge-on-read", 2, "frame_id = 1", [2, 3, 4]),
+        ("merge-on-read", 2, "frame_id < 3", [3, 4]),
+        ("merge-on-read", 2, "by equality", [2, 3, 4]),
+        ("merge-on-read", 3, "frame_id = 1", [2, 3, 4]),
+    ],
+)
+def test_a_duplicate_stays_if_another_job_deletes_its_frame_just_before_the_commit(
+    spark, relay, copies, mode, version, how, left
+):
+    name = copies(mode, version)
+    drop = recipes.DROP_DUPLICATES.replace("robots.frames", name)
+
+    def delete():
+        if how == "by equality":
+            return spark.call("delete_by_equality", name, "name", ["1"])
+        spark.sql(f"DELETE FROM {name} WHERE {how}")
+
+    error = race(spark, relay, drop, delete)
+    assert frames_of(spark, name) == left
+    assert "ValidationException" in error
+    spark.sql(drop)
+    assert frames_of(spark, name) == left
+
+
+@pytest.mark.parametrize("mode", ["copy-on-write", "merge-on-read"])
+def test_two_runs_that_rely_on_each_others_duplicates_leave_a_copy(spark, relay, copies, mode):
+    name = copies(mode)
+    drop = recipes.DROP_DUPLICATES.replace("robots.frames", name)
+    opposite = drop.replace(" duplicates ", " (SELECT 1L frame_id, 3L kept_id) ")
+    error = race(spark, relay, drop, lambda: spark.sql(opposite))
+    assert frames_of(spark, name) == [2, 3, 4]
+    assert "ValidationException" in error
 
 
 def test_a_new_model_takes_the_old_ones_place(lake, service, spark, make, tmp_path):

@@ -66,11 +66,11 @@ def rest_lake(folder):
 class Session:
     """Spark or Sail, in a process that ends with the lake. `driver.py` has the calls."""
 
-    def __init__(self, lake, kind):
+    def __init__(self, lake, kind, catalog_uri=None):
         (python,) = installed(f"{kind}/bin/python")
         self.folder = lake.folder / kind
         self.folder.mkdir()
-        command = [python, HERE / "driver.py", kind, lake.catalog_uri]
+        command = [python, HERE / "driver.py", kind, catalog_uri or lake.catalog_uri]
         variables = {"JAVA_HOME": str(JAVA_HOME), "SPARK_LOCAL_IP": "127.0.0.1"}
         self.child = subprocess.Popen(
             command + [iceberg_jars()] * (kind == "spark"),

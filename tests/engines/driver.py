@@ -5,6 +5,7 @@ import os
 import sys
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 from pyspark.sql import SparkSession
 
@@ -15,6 +16,14 @@ class Engine:
 
     def sql(self, statement):
         return [list(row) for row in self.session.sql(statement).collect()]
+
+    def begin(self, statement):
+        """Runs a statement beside the later calls."""
+        self.begun = ThreadPoolExecutor().submit(self.sql, statement)
+
+    def end(self):
+        """Waits for that statement, and gives its error if it has one."""
+        return str(self.begun.exception() or "")
 
     def load(self, view, path):
         self.session.read.parquet(path).createOrReplaceTempView(view)

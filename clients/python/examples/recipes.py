@@ -10,12 +10,19 @@ import pyarrow.parquet as pq
 import lakepin
 
 # The statements are for Spark. `duplicates` and `vectors` are views of the files written here.
+# Iceberg checks a commit only against changes to what it rewrites, hence the idle UPDATE.
 DROP_DUPLICATES = """
-DELETE FROM robots.frames WHERE frame_id IN (
-    SELECT d.frame_id FROM duplicates d JOIN robots.frames f ON f.frame_id = d.frame_id
-    WHERE d.kept_id IN (SELECT frame_id FROM robots.frames)
-    GROUP BY d.frame_id HAVING count(*) = 1
-)
+MERGE INTO robots.frames f USING (
+    WITH pairs AS (
+        SELECT d.frame_id, d.kept_id FROM duplicates d
+        JOIN robots.frames own ON own.frame_id = d.frame_id
+        LEFT SEMI JOIN robots.frames kept ON kept.frame_id = d.kept_id
+        GROUP BY d.frame_id, d.kept_id HAVING count(*) = 1
+    )
+    SELECT frame_id, false AS stays FROM pairs UNION SELECT kept_id, true FROM pairs
+) s ON f.frame_id = s.frame_id
+WHEN MATCHED AND s.stays THEN UPDATE SET f.frame_id = f.frame_id
+WHEN MATCHED THEN DELETE
 """
 ADD_COLUMN = """
 ALTER TABLE robots.frames ADD COLUMN embedding_v2 array<float>
