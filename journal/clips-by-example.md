@@ -2,7 +2,7 @@
 
 ## Problem
 
-In a model's trial, the mean of a clip's frames found 71% of the ten best episodes, and the right moment in 53%. A clip's score is the mean exact distance of its rows from the example's, row by row. The target is a recall of 0.95 for the CPU time of five searches.
+In a model's trial, the mean of a clip's frames found 71% of the ten best episodes, and the right moment in 53%. A clip's score is the mean exact distance of its rows from the example's, row by row. The target was a recall of 0.95 for the CPU time of five searches. Release 0.6.0 tried that with the rules of the next sections, and missed the recall. Today's rule is [a proof](#stopping-on-a-proof), and has given up the five searches.
 An episode's rows may lie in any number of segments, so no segment can score a clip alone.
 
 ## Options
@@ -62,15 +62,47 @@ A deeper start alone only moves the failure to noisier rows. A third is safe, bu
 **Recall has cost time.** On 4M of the sandbox's frames, the median CPU time of an example of 30 rows rose from 165 to 272 ms, and under a filter from 119 to 167. That of 8 rows stayed at 158. Five answers in 21 changed, both with the filter and without.
 The tester who found W501 then had 0.975 to 1.000 on new seeds. Among 12,000 episodes of one scene a query took 5 to 7 CPU seconds, since it scored most of them.
 
-## Measured
+## Stopping on a proof
 
-The tests' recalls are 0.994, 1.000 and 0.978 on DROID's frames under cosine, L2 and dot, with 18 examples each, and 0.995 to 1.000 on three kinds of 2,000 interleaved episodes. Recall was not measured on the larger tables below.
-The times are in [the features' entry](feature-speed.md#release-060).
+That rule failed too ([W600](bugs/W600-clips-by-example-stop-early.md)). It watched only the groups in two lists, and a brief event shows neither in an example's mean nor in its first row. No rule of that kind can know what its lists leave out.
+
+Now each distinct row of the example has a list of the groups with the nearest rows, and every listed group is scored. A list's *floor* is the score of its last group. A group in no list scores at least the mean of the rows' floors, under every metric.
+The lists triple until that mean reaches the score of the page's last hit. Each hit is then due in at least one list, so clips have the recall of ordinary searches. Only the first row's list takes the words and the whole filter. The others take those parts of the filter that test only `by`, as most tests of a joined table do.
+
+A study in NumPy compared rules on the testers' tables, with about 100 examples each, and 20 on the largest. Each cell is the study's recall with exact lists, its searches, and the groups that it scored.
+
+| Table (groups) | The rule of 0.6.0 | A list for each row | One for each of eight bunches of rows |
+|---|---|---|---|
+| A brief fall (2,000) | 0.045, 2, 38 | 1, 30, 274 | 1, 8, 20 |
+| Stirring (1,000) | 0.80, 6, 719 | 1, 124, 547 | 1, 32, 471 |
+| Wiping (3,000) | 0.76, 7, 1,523 | 1, 62, 578 | 1, 32, 517 |
+| An event (20,000) | 0.05, 3, 91 | 1, 41, 707 | 1, 29, 896 |
+| Any moment (20,000) | 1, 3, 73 | 1, 51, 650 | 1, 44, 3,285 |
+| DROID, 30 rows (334) | 1, 2, 59 | 1, 30, 169 | 1, 25, 230 |
+
+The chosen rule kept 1.000 where each list missed 3% by chance, and at least 0.960 where all missed the same 3%. Three cheaper ones lost in that study:
+
+- Bunches with the triangle inequality are a proof too, but a loose one. Among 20,000 ordinary episodes their lists went 5,613 deep, against 264.
+- Skipping listed groups by their own bounds scores as few as a fourteenth of them. But one miss in one list then drops a hit, and the fall had 0.938.
+- Eight rows that stand in for the others passed all the testers' tables, and had 0.71 on an example with noisy frames.
+
+### Lists or a scan
+
+Before each round, the query scores every group if its searches would by then have cost more. These are CPU times in ms of the development build, on episodes of 150 frames.
+
+| Dimensions | A search for 110 groups | 330 | 990 | A scan of 1,000 rows, for an example of 30 |
+|---|--:|--:|--:|--:|
+| 8 | 12 | 28 | 88 | 3.5 |
+| 128 | 17 | 43 | 92 | 3.7 |
+| 512 | 23 | 60 | 158 | 10 |
+
+So a search counts as 1,500 rows, and 25 for each group. Its cost follows its depth, which makes a list that is too deep dearer than one more round. The study began with ten groups for each clip, and the code begins with three and 80 more, which is the same for ten hits.
+A query never gives its best clips so far, even with `allow_partial`, since an early stop is what gave 0.05.
 
 ## What remains
 
 - Every clip of a group is bounded, so a group of a million rows costs as much as that.
-- A page after the first searches as deep again.
-- Where all episodes have rows near the example, every group is scored. Ranking them by several pieces of the example would not help, since it is their order that differs.
-- A deeper search begins again, and does not go on from the last.
+- A page after the first searches as deep again, and a deeper search does not go on from the last.
+- Where all episodes have rows near the example, every group is scored. Beyond 2,000,000 matching rows that is refused.
+- A filter that holds for whole episodes but names another column than `by` narrows only the first list, so the others must go deeper by as much.
 - The sampled recall does not cover it.

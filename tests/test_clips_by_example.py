@@ -2,6 +2,7 @@
 
 import random
 from datetime import UTC, datetime, timedelta
+from itertools import islice, product
 
 import numpy as np
 import pyarrow as pa
@@ -205,6 +206,85 @@ def test_recall_holds_if_all_episodes_show_one_scene(lake, service, report_figur
         recalls.append(AllClips(oracle, request).recall(service.search(table, **request)["hits"]))
     report_figure(f"recall of clips among episodes of one scene: {np.mean(recalls):.3f}")
     assert np.mean(recalls) >= 0.95, recalls
+
+
+def falls(rng):
+    """One camera's view. In a few episodes an object falls, which changes three frames."""
+    values = 3 * rng.normal(size=16) + rng.normal(0, 0.3, (4000, 1, 16))
+    values = values + rng.normal(0, 0.01, (4000, 30, 16)).cumsum(axis=1)
+    fall, starts = 3 * rng.normal(size=16), rng.integers(18, size=20)
+    for episode, start in enumerate(starts):
+        values[episode, start + 5 : start + 8] += fall
+    return values, starts
+
+
+def circles(rng):
+    """A tool wipes a spot at its own pace, or in every other episode only presses on it."""
+    pace = rng.choice([-1, 1], (4000, 1)) * rng.uniform(0.3, 0.7, (4000, 1))
+    angle = rng.uniform(0, 7, (4000, 1)) + pace * np.arange(30)
+    radius = rng.uniform(0.04, 0.06, (4000, 1, 1)) * (np.arange(4000) < 2000)[:, None, None]
+    values = radius * np.stack([np.cos(angle), np.sin(angle), 0 * angle], axis=-1)
+    return values + rng.normal(0, 0.008, (4000, 1, 3)), rng.integers(18, size=20)
+
+
+def searches_of(answer):
+    """Each begins by ranking cells, in the segments or in their directory."""
+    return sum(it["name"] in ("rank", "cells") for it in answer["explain"]["stages"])
+
+
+@pytest.mark.parametrize(("shape", "metric"), [(falls, "cosine"), (falls, "dot"), (circles, "l2")])
+def test_w600_recall_holds_where_the_mean_and_the_first_row_mislead(
+    lake, service, shape, metric, report_figure
+):
+    values, starts = shape(np.random.default_rng(7))
+    episode, tick = np.divmod(frames := np.arange(4000 * 30), 30)
+    rows = {"frame_id": frames, "episode": episode, "tick": tick}
+    rows = pa.table(rows | {"embedding": vectors(values[episode, tick])})
+    table = lake.create_table(f"robots.{shape.__name__}_{metric}", rows)
+    service.index(table, "--filter=episode,tick", "--vector=embedding", f"--metric={metric}")
+    oracle, recalls = Oracle(rows), []
+    for number, start in enumerate(starts[:12]):
+        like = f"episode = {number} AND tick BETWEEN {start} AND {start + 11}"
+        request = {"clips": {"by": ["episode"], "order": "tick"}, "vector": {"like": like}}
+        answer = service.search(table, **request, explain=True)
+        recalls.append(AllClips(oracle, request, metric).recall(answer["hits"]))
+        assert searches_of(answer), "the table is so small that it was scanned"
+    report_figure(f"recall of clips among {shape.__name__}, by {metric}: {np.mean(recalls):.3f}")
+    assert np.mean(recalls) >= 0.97, recalls
+
+
+def test_the_lists_hold_for_any_filter_page_and_metric(lake, service):
+    """Rows repeat, some are zero, and one episode in fifty has nulls."""
+    rng, pick, (episodes, ticks) = np.random.default_rng(8), random.Random(8), (10_000, 12)
+    values = rng.normal(size=(episodes, 1, 6)) + rng.normal(0, 0.2, (episodes, ticks, 6))
+    values[:, 5], values[:, 8] = values[:, 4], 0
+    tick, episode = np.divmod(frames := np.arange(episodes * ticks), episodes)
+    gaps = [(episode % 50 == 49) & (rng.random(len(frames)) < 0.2) for _ in range(2)]
+    rows = {"frame_id": frames, "luck": rng.random(len(frames))}
+    rows |= {"episode": pa.array(episode, mask=gaps[0]), "tick": pa.array(tick, mask=gaps[1])}
+    rows |= {"notes": rng.choice(["cup", "lid"], len(frames))}
+    rows = pa.table(rows | {it: vectors(values[episode, tick]) for it in METRICS})
+    table = lake.create_table("robots.many_moments", rows)
+    service.index(table, "--filter=episode,tick,luck", *FLAGS[1:], "--max-segment-rows=30000")
+    oracle, recalls, searched = Oracle(rows, vector="cosine"), [], 0
+    filters = ["luck < 0.6", "episode % 3 > 0 AND tick > 1", "episode % 3 > 0 OR tick = 2"]
+    narrowings = [{}, {"text": {"query": "cup"}}, *({"filter": it} for it in filters)]
+    for metric, narrowing in product(METRICS, narrowings):
+        first = pick.choice([3, 4] if metric == "cosine" else [4, 6, 8])
+        like = f"episode = {pick.randrange(49)} AND tick BETWEEN {first} AND {first + 2}"
+        request = {"clips": {"by": ["episode"], "order": "tick"}, **narrowing}
+        request |= {"vector": {"like": like, "column": metric}, "select": ["frame_id"]}
+        pages = list(islice(service.pages(table, **request, limit=10, explain=True), 3))
+        found = {hit["row"]["frame_id"] for page in pages for hit in page["hits"]}
+        recalls.append(len(found & {it.first for it in AllClips(oracle, request, metric).best(30)}))
+        searched += all(map(searches_of, pages))
+    assert np.mean(recalls) / 30 >= 0.97 and searched == len(recalls), recalls
+
+
+def test_a_query_that_runs_out_of_time_gives_no_clips_and_says_what_would_help(service, noisy):
+    request = {"clips": {"by": ["episode"], "order": "tick"}, "vector": {"like": "episode = 1"}}
+    with pytest.raises(Refused, match="deadline_exceeded: .*shorten the example"):
+        service.search(noisy[0], **request, allow_partial=True, deadline_ms=1)
 
 
 def in_arrow(rows):

@@ -71,8 +71,9 @@ class AllClips:
 def all_distances(example: np.ndarray, values: np.ndarray, metric: str) -> np.ndarray:
     products = example @ values.T
     of_example, of_values = (example**2).sum(axis=1)[:, None], (values**2).sum(axis=1)
+    lengths = np.sqrt(of_example * of_values)
     by_metric = {
-        "cosine": lambda: 1 - products / np.sqrt(of_example * of_values),
+        "cosine": lambda: 1 - products / np.where(lengths > 0, lengths, np.nan),
         "l2": lambda: of_example + of_values - 2 * products,
         "dot": lambda: -products,
     }

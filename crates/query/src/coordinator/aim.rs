@@ -36,14 +36,14 @@ pub struct Aim {
 }
 
 impl Aim {
-    /// An approximate search for these `values`, which lie within this `gap` of the rows that they were made of.
-    pub fn at(column: VectorColumn, values: Vec<f32>, gap: f64) -> Self {
+    /// An approximate search for the `values` of a row of the table.
+    pub fn at_row(column: VectorColumn, values: Vec<f32>) -> Self {
         Self {
             session: fastrand::u64(..),
             column,
             query: Approximate { values, error: 0.0 },
             alternatives: None,
-            from_examples: Some(gap),
+            from_examples: Some(0.0),
             examples: Vec::new(),
             lone_example: None,
             background: None,

@@ -38,8 +38,7 @@ pub async fn candidates(
             let matching = plan.ranked_by_vector().for_aim(Some(one));
             cells.candidates(one, matching, each, distinct_by.as_slice()).boxed()
         });
-        let at_once = (ROWS_AT_ONCE / each.max(1)).clamp(1, MOST_SEARCHES);
-        let mut searches = stream::iter(searches.collect_vec()).buffered(at_once);
+        let mut searches = stream::iter(searches.collect_vec()).buffered(searches_at_once(each));
         let (mut reaches, mut cut) = (Vec::new(), f64::INFINITY);
         while let Some(found) = searches.next().await.transpose()? {
             reaches.push(reach_of(&found, each));
@@ -54,6 +53,11 @@ pub async fn candidates(
         }
         each = depth.min(each * GROWTH);
     }
+}
+
+/// How many searches of this `depth` one query runs side by side.
+pub fn searches_at_once(depth: usize) -> usize {
+    (ROWS_AT_ONCE / depth.max(1)).clamp(1, MOST_SEARCHES)
 }
 
 /// The least score of the rows that a search for the best `depth` has left out, unless it left out none.

@@ -30,13 +30,13 @@ use super::lots::lots;
 use super::plan::{Plan, RankBy, context_of, is_short};
 use super::prompt::{BatchPrompts, Prompts};
 use super::query::Query;
+use super::remedy::with_remedy;
 use super::repeats::{Doubt, RepeatedTables};
 use super::resume::Resume;
 use super::shared::{Examples, GroupMember};
 use super::sides::Sides;
 use super::source::{Source, Wanted};
 use super::together::look_up_examples;
-use super::within::with_remedy;
 use super::{
     Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, named_sides, subqueries,
 };
@@ -366,9 +366,9 @@ impl QueryBatch {
             return Tried::Crowded(*index);
         }
         super::count_outcome(&outcome);
-        let has_max_distance = request.as_ref().is_ok_and(SearchRequest::has_max_distance);
+        let advised = |error| request.iter().fold(error, with_remedy);
         let line = (outcome.map_err(|error| self.doubt.cast_on(error)))
-            .unwrap_or_else(|error| self.refusal(*index, with_remedy(error, has_max_distance)));
+            .unwrap_or_else(|error| self.refusal(*index, advised(error)));
         let ahead = self.ahead.clone().try_acquire_many_owned(line.len().min(AHEAD_BYTES) as u32);
         let room = ahead.ok().zip(self.node.admission.reserve_spare(line.len()));
         Tried::Line(*index, line, room)

@@ -192,7 +192,7 @@ impl ExampleFinder<'_> {
 }
 
 /// The mean of `like`, moved away from the mean of `unlike` by the distance between the two.
-pub fn combined(metric: Metric, like: &[Vec<f32>], unlike: &[Vec<f32>]) -> Vec<f32> {
+fn combined(metric: Metric, like: &[Vec<f32>], unlike: &[Vec<f32>]) -> Vec<f32> {
     let like_weight = if unlike.is_empty() { 1.0 } else { 2.0 };
     let mut sum = vec![0.0; like[0].len()];
     for (vectors, weight) in [(like, like_weight), (unlike, -1.0)] {

@@ -36,6 +36,7 @@ mod prompt;
 mod query;
 mod reading;
 mod recall;
+mod remedy;
 mod repeats;
 mod resume;
 mod rounds;
@@ -113,7 +114,7 @@ impl Node {
         arrival: Arrival,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
-        let (has_max_distance, request) = (request.has_max_distance(), Arc::new(request));
+        let request = Arc::new(request);
         arrival.record.describe(Asks::Search(request.clone()));
         let answer = async {
             request.check_pairs()?;
@@ -138,7 +139,7 @@ impl Node {
             outcome = answer => outcome,
             error = arrival.record.cancelled() => Err(error),
         };
-        let outcome = outcome.map_err(|error| within::with_remedy(error, has_max_distance));
+        let outcome = outcome.map_err(|error| remedy::with_remedy(error, &request));
         count_outcome(&outcome);
         metrics::histogram!("lakepin_query_seconds").record(arrival.at.elapsed());
         outcome

@@ -20,7 +20,7 @@ use super::page::{HitPage, Rest, hit};
 use super::plan::Plan;
 use super::rows::RowFetcher;
 use crate::admission::{Reservation, Use};
-use crate::api::{ErrorCode, QueryError, SearchRequest};
+use crate::api::{ErrorCode, SearchRequest};
 use crate::failure::Result;
 use crate::limits::{HITS, ROWS_WITHIN};
 use crate::mount::PartKind;
@@ -218,16 +218,4 @@ impl WithinDistance<'_> {
 pub fn needs_all_within(request: &SearchRequest, plan: &Plan, progress: &PagingProgress) -> bool {
     let is_deep_page = progress.hits.saturating_add(plan.limit) > HITS || progress.last.is_some();
     plan.max_distance.is_some() && (is_deep_page || request.has_counts())
-}
-
-/// Tells a query that ran out of time within its `max_distance` what would help.
-pub fn with_remedy(error: QueryError, has_max_distance: bool) -> QueryError {
-    if error.code != ErrorCode::DeadlineExceeded || !has_max_distance {
-        return error;
-    }
-    error.code.because(format!(
-        "{}. Finding every row within `max_distance` can take a full scan: raise `deadline_ms`, \
-         narrow the filter, lower the distance, or leave it out and ask for the best hits",
-        error.message
-    ))
 }

@@ -1,46 +1,43 @@
 //! `clips` by example: each group's run of consecutive rows that is most like the example's, best first.
 //!
-//! Ordinary searches, for the example's mean and for its first row, rank the groups by their nearest rows. Every
-//! clip of the first groups is then scored. Those ranks only hint at the clips' own, so a search goes deeper
-//! while the best clips come from late in its list.
+//! Ordinary searches [list](super::lists) the groups that are nearest to each row of the example, and every clip of
+//! those is scored. The lists grow until they prove that no other group has a hit. Weaker rules have all lost most
+//! hits on some table, as `journal/clips-by-example.md` tells.
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
-use futures::future::{OptionFuture, try_join_all};
+use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_blocks::to_bytes;
-use lakepin_segment::vector::{self, Candidate, GapSearch};
+use lakepin_segment::vector::{self, GapSearch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::groups::{Addresses, GroupLister, Listed, too_large};
+use super::lists::{ListedGroups, NearestGroups};
 use super::page::{ClipPage, page_of};
 use super::scoring::{BestClips, ClipScorer};
 use crate::admission::{Reservation, Use};
-use crate::coordinator::aim::Aim;
 use crate::coordinator::cells::CellSearcher;
 use crate::coordinator::cursor::PagingProgress;
-use crate::coordinator::examples::combined;
 use crate::coordinator::page::Rest;
 use crate::coordinator::plan::{Plan, VectorPlan, bad};
 use crate::coordinator::rows::RowFetcher;
 use crate::failure::Result;
 use crate::limits::{CLIP_EXAMPLE_ROWS, CLIP_ROWS, DEFAULT_HITS, HITS};
+use crate::protocol::Matching;
 use crate::protocol::clips::{ANYWHERE, Group, ListedRow, bytes_of_group};
-use crate::protocol::{Matching, RowId};
 
-/// A search goes so many times deeper each time. The first for the mean asks for at least so many groups a clip.
+/// The first lists have so many groups for each clip that is wanted, and so many more.
+const FIRST_DEPTH: (usize, usize) = (3, 80);
+/// Each round's lists are so many times as deep as the last's.
 const GROWTH: usize = 3;
 const MOST_DEPTH: usize = GROWTH * HITS;
-/// Under a filter or words a group is ranked by its matching rows alone, which tell less of its clips. So the first
-/// search for the mean is so many times deeper.
-const NARROWED_GROWTH: usize = 2;
-/// The searches are deep enough once no more than one of so many best clips is of a late group.
-const CLIPS_A_LATE_ONE: usize = 10;
+/// A search takes about as long as to score so many rows, and so many more for each group of its list.
+const ROWS_A_SEARCH: (u64, u64) = (1_500, 25);
 /// The rows of so many groups are listed at a time.
 const LOT_GROUPS: usize = 256;
-/// A group is held in the list to be scored, among those that are done, in both rankings, and with its best clip.
-const GROUP_COPIES: usize = 5;
+/// A group is held in the list to be scored, among those that are done, and with its best clip.
+const GROUP_COPIES: usize = 3;
 
 /// Finds the clips of one query.
 #[derive(Clone, Copy)]
@@ -59,14 +56,6 @@ struct Findings {
     done: HashSet<Group>,
     best: BestClips,
     memory: Vec<Reservation>,
-}
-
-/// A search for the groups that have the nearest rows.
-struct GroupRanking {
-    aim: Aim,
-    depth: usize,
-    /// Those of its last run.
-    ranks: HashMap<Group, usize>,
 }
 
 impl ExampleClips<'_> {
@@ -136,38 +125,51 @@ impl ExampleClips<'_> {
         Ok((group, rows.iter().enumerate().map(vector_of).try_collect()?))
     }
 
-    /// Scores the groups that have the nearest rows. It is false if the deepest searches leave too few clips, or
-    /// still too many late ones.
+    /// Scores the groups that have the nearest rows, until no other can have one of the best `limit` clips. It is
+    /// false if that takes deeper lists than there are, or longer than to score every group.
     async fn search(
         self,
         scorer: ClipScorer<'_>,
         found: &mut Findings,
         limit: usize,
     ) -> Result<bool> {
+        let (example, firsts) = (&scorer.example.queries, self.firsts());
+        let columns = (self.vector.column, &self.lister.clips.by[..]);
+        let mut lists = NearestGroups::new(self.cells, columns, example, firsts);
+        let mut affordable = self.rows_of_scan(example.len()).await?.unwrap_or(u64::MAX);
         let wanted = self.progress.hits + found.best.depth;
-        let mut rankings = self.rankings(&scorer.example.queries, wanted);
-        let mut due = (0..rankings.len()).collect_vec();
-        while !due.is_empty() {
-            let (groups, is_whole) = self.run(&mut rankings, &due).await?;
-            self.score_new(scorer, found, groups).await?;
-            let clips = &found.best.clips;
-            due = match clips.len() > limit {
-                true => too_shallow(&rankings, wanted, clips.iter().map(|(group, _)| group)),
-                false => (0..rankings.len()).collect(),
-            };
-            if is_whole || due.is_empty() {
-                return Ok(true);
+        let mut depth = MOST_DEPTH.min(FIRST_DEPTH.0 * wanted + FIRST_DEPTH.1);
+        loop {
+            let cost = lists.searches() as u64 * (ROWS_A_SEARCH.0 + ROWS_A_SEARCH.1 * depth as u64);
+            let Some(left) = affordable.checked_sub(cost) else { return Ok(false) };
+            let ListedGroups { new, floor } = lists.round(depth).await?;
+            for rows in new.chunks(MOST_DEPTH) {
+                self.score_new(scorer, found, self.lister.groups_of(rows).await?).await?;
             }
-            due.retain(|at| rankings[*at].depth < MOST_DEPTH);
-            due.iter()
-                .for_each(|at| rankings[*at].depth = MOST_DEPTH.min(GROWTH * rankings[*at].depth));
+            if floor >= found.best.score_to_beat(limit) {
+                return Ok(true);
+            } else if depth == MOST_DEPTH {
+                return Ok(false);
+            }
+            (affordable, depth) = (left, MOST_DEPTH.min(GROWTH * depth));
         }
-        Ok(false)
     }
 
-    /// Whether only some rows may begin a clip.
-    fn is_narrowed(self) -> bool {
-        self.plan.matching.filter.is_some() || self.plan.matching.text.is_some()
+    /// The rows that may begin a clip, unless all may.
+    fn firsts(self) -> Option<Matching> {
+        Some(self.plan.ranked_by_vector()).filter(|it| it.filter.is_some() || it.text.is_some())
+    }
+
+    /// About how many rows a [scan](Self::scan) for clips of this `length` scores, unless it would be refused.
+    async fn rows_of_scan(self, length: usize) -> Result<Option<u64>> {
+        let segments = &self.lister.dispatch.version.root.segments;
+        let all_rows = segments.iter().map(|entry| u64::from(entry.rows)).sum();
+        let firsts = match self.firsts() {
+            Some(firsts) => self.lister.count(firsts).await?,
+            None => all_rows,
+        };
+        // Each adds one row if they are neighbours, and a whole clip if they lie apart.
+        Ok((firsts <= CLIP_ROWS as u64).then(|| all_rows.min(firsts * length.isqrt() as u64)))
     }
 
     /// Scores every group that has a matching row.
@@ -178,53 +180,6 @@ impl ExampleClips<'_> {
         };
         let (listed, _memory) = listed.ok_or_else(too_many)?;
         self.score_new(scorer, found, listed.into_keys().collect()).await
-    }
-
-    /// The mean finds most clips, and the longer they are, the less one row tells of them. The first row finds
-    /// those whose rows have little in common, and is the one that the filter tests.
-    fn rankings(self, example: &[Vec<f32>], wanted: usize) -> Vec<GroupRanking> {
-        let column = self.vector.column;
-        let mean = combined(column.metric, example, &[]);
-        let gap = example.iter().map(|row| column.metric.gap(&mean, row)).fold(0.0, f64::max);
-        let least = if self.is_narrowed() { NARROWED_GROWTH * GROWTH } else { GROWTH };
-        let groups_a_clip = least.max(example.len().isqrt() / 2);
-        let aims = [(mean, gap, groups_a_clip * wanted), (example[0].clone(), 0.0, wanted)];
-        let aims = aims.into_iter().filter(|(values, ..)| column.metric.can_aim_at(values));
-        let ranking = |(values, gap, depth): (_, _, usize)| GroupRanking {
-            aim: Aim::at(column, values, gap),
-            depth: depth.min(MOST_DEPTH),
-            ranks: HashMap::default(),
-        };
-        aims.map(ranking).collect()
-    }
-
-    /// Runs those `rankings` that are `due`. Gives their groups, nearest first, and whether there are no others.
-    async fn run(self, rankings: &mut [GroupRanking], due: &[usize]) -> Result<(Vec<Group>, bool)> {
-        let searches = due.iter().map(async |at| {
-            let GroupRanking { ref aim, depth, .. } = rankings[*at];
-            let aim = Aim { session: fastrand::u64(..), ..aim.clone() };
-            let (matching, by) = (self.plan.ranked_by_vector(), &self.lister.clips.by);
-            let mut rows = self.cells.candidates(&aim, matching, depth, by).await?;
-            Candidate::keep_best(&mut rows, depth);
-            let id = |it: Candidate| RowId { segment: it.cell.segment, number: it.row };
-            Result::Ok(rows.into_iter().unique_by(Candidate::id).take(depth).map(id).collect_vec())
-        });
-        let lists = try_join_all(searches.collect_vec()).await?;
-        let rows = lists.iter().flatten().copied().sorted_unstable().dedup().collect();
-        let (listed, _memory) = self.lister.groups_of(rows).await?;
-        let of_rows =
-            listed.iter().flat_map(|(group, rows)| rows.iter().map(move |it| (it.1, group)));
-        let (group_of, mut ranked, mut is_whole) = (HashMap::from_iter(of_rows), Vec::new(), false);
-        for (at, rows) in due.iter().zip(lists) {
-            is_whole |= rows.len() < rankings[*at].depth;
-            let ranks =
-                rows.iter().zip(0..).filter_map(|(row, rank)| Some((*group_of.get(row)?, rank)));
-            rankings[*at].ranks =
-                ranks.clone().map(|(group, rank)| (group.clone(), rank)).collect();
-            ranked.extend(ranks);
-        }
-        ranked.sort_by_key(|(_, rank)| *rank);
-        Ok((ranked.into_iter().map(|(group, _)| group).unique().cloned().collect(), is_whole))
     }
 
     /// Scores those of some `groups` that are new, a lot at a time.
@@ -257,23 +212,29 @@ impl ExampleClips<'_> {
         lot: &[Group],
         best: &mut BestClips,
     ) -> Result<bool> {
-        let groups = lot.iter().sorted_unstable().collect_vec();
-        let list = |matching| {
+        let list = |matching, groups: Vec<&Group>| {
             let near = groups.iter().map(|group| (Group::clone(group), ANYWHERE.to_vec()));
             let matching = self.lister.in_groups(matching, groups.iter().copied());
             self.lister.list(matching, Some(near.collect()), CLIP_ROWS)
         };
-        let firsts = self.is_narrowed().then(|| list(self.plan.ranked_by_vector()));
-        let firsts = OptionFuture::from(firsts);
-        let (rows, firsts) =
-            tokio::try_join!(list(Matching::default()), async { firsts.await.transpose() })?;
-        let Some((mut rows, _memory)) = rows else { return Ok(false) };
-        let firsts = match firsts {
-            Some(None) => return Ok(false),
-            firsts => firsts.flatten(),
+        let groups = lot.iter().sorted_unstable().collect_vec();
+        let firsts = match self.firsts() {
+            Some(firsts) => match list(firsts, groups.clone()).await? {
+                None => return Ok(false),
+                firsts => firsts,
+            },
+            None => None,
+        };
+        let firsts = firsts.as_ref().map(|(firsts, _memory)| firsts);
+        let groups = firsts.map_or(groups, |firsts| firsts.keys().collect());
+        if groups.is_empty() {
+            return Ok(true);
+        }
+        let Some((mut rows, _memory)) = list(Matching::default(), groups).await? else {
+            return Ok(false);
         };
         self.order_ties(&mut rows).await?;
-        scorer.score(&rows, firsts.as_ref().map(|(firsts, _)| firsts), best).await?;
+        scorer.score(&rows, firsts, best).await?;
         Ok(true)
     }
 
@@ -286,38 +247,9 @@ impl ExampleClips<'_> {
         let _memory = node.admission.reserve(Use::Clips, tied.len() * Addresses::BYTES_A_ROW)?;
         let is_light = tied.is_empty();
         let addresses = self.lister.addresses(tied.into_iter()).await?;
-        let sort = |rows: &mut &mut [ListedRow]| rows.sort_unstable_by_key(|it| addresses.of(it.1));
-        node.compute(is_light, || ties.iter_mut().for_each(sort)).await;
-        Ok(())
+        let sort = || ties.iter_mut().try_for_each(|rows| addresses.sort(rows));
+        Ok(node.compute(is_light, sort).await?)
     }
-}
-
-impl GroupRanking {
-    /// The rank from which its groups are late, if so many clips are `wanted`. Where ranks tell little, each tripling
-    /// of a list adds about as many clips as the last. So a deep list must have found few in most of its length.
-    fn late_from(&self, wanted: usize) -> f64 {
-        let (depth, wanted) = (self.depth as f64, wanted as f64);
-        f64::min(wanted + (depth - wanted) / 4.0, depth * 2.0 / 3.0)
-    }
-}
-
-/// The indexes of the `rankings` that have found the late ones of the `best` groups, if those are too many. A group is
-/// late if it is so in every ranking.
-fn too_shallow<'a>(
-    rankings: &[GroupRanking],
-    wanted: usize,
-    best: impl ExactSizeIterator<Item = &'a Group>,
-) -> Vec<usize> {
-    let most_late = best.len() / CLIPS_A_LATE_ONE;
-    let earliest = |group: &Group| {
-        let share = |it: &GroupRanking| {
-            it.ranks.get(group).map_or(f64::INFINITY, |rank| *rank as f64 / it.late_from(wanted))
-        };
-        rankings.iter().map(share).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))
-    };
-    let late = best.filter_map(earliest).filter(|(_, share)| *share >= 1.0).collect_vec();
-    let has_too_many = late.len() > most_late;
-    late.into_iter().map(|(at, _)| at).filter(|_| has_too_many).sorted().dedup().collect()
 }
 
 /// What tells a group's hit from others in a cursor.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use itertools::Itertools;
+use lakepin_blocks::{from_bytes, go_on};
 use lakepin_segment::Address;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::filter::bound::Condition;
@@ -16,13 +17,14 @@ use crate::coordinator::directory::DirectoryLookup;
 use crate::coordinator::dispatch::Dispatch;
 use crate::coordinator::fetched::Located;
 use crate::coordinator::plan::ClipPlan;
+use crate::coordinator::tallies::TallyCollector;
 use crate::failure::Result;
 use crate::limits::CLIP_ROWS;
 use crate::protocol::clips::{
     BYTES_A_LISTED_ROW, ClipTask, Group, GroupRanges, GroupSearch, ListedRow, ListedRows,
     RowsByFile, bytes_of_group,
 };
-use crate::protocol::{Matching, RowId, SegmentTask};
+use crate::protocol::{Counting, Matching, RowId, SegmentTask, Tally};
 
 /// So many rows take about a millisecond to sort.
 const LIGHT_ROWS: usize = 1 << 15;
@@ -54,12 +56,25 @@ impl GroupLister<'_> {
         self.list_by(matching, GroupSearch { by, order, near, most }).await
     }
 
-    /// Those of the ascending `rows` that are in a group, whatever their `order`.
-    pub(super) async fn groups_of(self, rows: Vec<RowId>) -> Result<(Listed, Reservation)> {
+    /// The group of each of some `rows` that is in one, whatever its `order`.
+    pub(super) async fn groups_of(self, rows: &[RowId]) -> Result<Vec<Group>> {
         let (by, most) = (self.clips.by.clone(), rows.len());
         let search = GroupSearch { by, order: None, near: None, most };
-        let listed = self.list_by(among(rows), search).await?;
-        Ok(listed.ok_or_else(|| ErrorCode::Internal.because("a row lies in several groups"))?)
+        let listed = self.list_by(among(rows.iter().copied().sorted().collect()), search).await?;
+        let (listed, _memory) =
+            listed.ok_or_else(|| ErrorCode::Internal.because("a row lies in several groups"))?;
+        let of_rows =
+            listed.iter().flat_map(|(group, rows)| rows.iter().map(move |it| (it.1, group)));
+        let group_of: HashMap<_, _> = of_rows.collect();
+        Ok(rows.iter().filter_map(|row| group_of.get(row).copied()).cloned().collect())
+    }
+
+    /// The number of the `matching` rows.
+    pub(super) async fn count(self, matching: Matching) -> Result<u64> {
+        let Self { dispatch, directory, .. } = self;
+        let shares =
+            TallyCollector { dispatch, directory }.shares(matching, Counting::default()).await?;
+        shares.iter().map(|share| Ok(from_bytes::<Tally>(&share.tally)?.all.rows)).sum()
     }
 
     /// Those `matching` rows that may be in one of some `groups`.
@@ -132,8 +147,9 @@ impl GroupLister<'_> {
 }
 
 impl Addresses {
-    /// What one takes in a table that has room to grow, beside its row in a list.
-    pub const BYTES_A_ROW: usize = 2 * size_of::<(RowId, Address)>() + size_of::<RowId>();
+    /// What one takes in a table that has room to grow, beside its row in a list and in a sort.
+    pub const BYTES_A_ROW: usize =
+        2 * size_of::<(RowId, Address)>() + size_of::<RowId>() + size_of::<(u64, ListedRow)>();
 
     /// That of a row which was asked for.
     pub fn of(&self, row: RowId) -> &Address {
@@ -142,6 +158,23 @@ impl Addresses {
 
     pub fn located(&self, row: RowId) -> Located {
         (self.of(row).clone(), row.segment)
+    }
+
+    /// Puts some `rows` in the table's order. Each is looked up once, since they may be millions.
+    pub fn sort(&self, rows: &mut [ListedRow]) -> lakepin_blocks::Result<()> {
+        let mut by_file = BTreeMap::<&str, Vec<_>>::new();
+        for row in &*rows {
+            let Address { file, position } = self.of(row.1);
+            go_on(file.len())?;
+            by_file.entry(file).or_default().push((*position, *row));
+        }
+        let mut places = rows.iter_mut();
+        for mut of_file in by_file.into_values() {
+            go_on(of_file.len())?;
+            of_file.sort_unstable_by_key(|(position, _)| *position);
+            of_file.into_iter().zip(&mut places).for_each(|((_, row), place)| *place = row);
+        }
+        Ok(())
     }
 }
 
@@ -156,4 +189,26 @@ pub(super) fn narrowed(matching: Matching, condition: Condition) -> Matching {
 
 pub(super) fn too_large(what: &str, remedy: &str) -> QueryError {
     ErrorCode::TooLarge.because(format!("clips: {what} more than {CLIP_ROWS} rows: {remedy}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use lakepin_blocks::{Error, Patience};
+
+    use super::*;
+
+    #[test]
+    fn h625_rows_are_sorted_as_in_the_table_but_only_while_somebody_waits() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut rows = (0..500).map(|number| (7, RowId { segment: 0, number })).collect_vec();
+        let mut address =
+            || Address { file: rng.u8(..20).to_string().into(), position: rng.u64(..) };
+        let addresses = Addresses(rows.iter().map(|(_, row)| (*row, address())).collect());
+        let expected = rows.iter().copied().sorted_by_key(|it| addresses.of(it.1)).collect_vec();
+        let patience = Patience::default();
+        assert_eq!(patience.watch(|| addresses.sort(&mut rows)), Ok(()));
+        assert_eq!(rows, expected);
+        patience.end();
+        assert_eq!(patience.watch(|| addresses.sort(&mut rows)), Err(Error::Late));
+    }
 }

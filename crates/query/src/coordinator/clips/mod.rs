@@ -4,6 +4,7 @@
 
 mod example;
 mod groups;
+mod lists;
 mod page;
 mod scoring;
 mod steps;

@@ -55,6 +55,14 @@ struct Piece<'a> {
 type BoundedClip = (usize, Range<f64>);
 
 impl BestClips {
+    /// The score below which another clip would change a page of so many hits. Any clip does until one more is known,
+    /// which tells that a page follows.
+    pub fn score_to_beat(&self, limit: usize) -> f64 {
+        let last =
+            self.clips.get(..=limit).and_then(|clips| clips[limit.saturating_sub(1)].1.score);
+        last.unwrap_or(f64::INFINITY)
+    }
+
     /// The score above which no clip is kept, given the greatest that some groups' best clips may have.
     fn cut(&self, uppers: &HashMap<&Group, f64>) -> f64 {
         let others = self.clips.iter().filter(|(group, _)| !uppers.contains_key(group));

@@ -20,11 +20,10 @@ use crate::coordinator::lots::lots;
 use crate::coordinator::page::Rest;
 use crate::coordinator::plan::{ClipSteps, Plan};
 use crate::coordinator::rows::RowFetcher;
-use crate::coordinator::tallies::TallyCollector;
 use crate::failure::Result;
 use crate::limits::CLIP_ROWS;
 use crate::protocol::clips::{Group, ListedRow, bytes_of_group};
-use crate::protocol::{Counting, Matching, Place, RowId, SortKey, Tally};
+use crate::protocol::{Matching, Place, RowId, SortKey};
 
 /// A lot has about so many rows of the rarest step.
 const LOT_ROWS: usize = 1 << 15;
@@ -55,7 +54,7 @@ impl StepClips<'_> {
             _ => None,
         });
         let matchings = self.matchings(after.as_ref().filter(|_| !self.counts));
-        let rows = try_join_all(matchings.iter().map(|it| self.count(it))).await?;
+        let rows = try_join_all(matchings.iter().map(|it| self.lister.count(it.clone()))).await?;
         let rarest = rows.iter().position_min().unwrap_or_default();
         let too_common = || too_large("the rarest step matches", "narrow it or the filter");
         if rows[rarest] > CLIP_ROWS as u64 {
@@ -113,14 +112,6 @@ impl StepClips<'_> {
             });
         let shared = narrowed(self.plan.matching.clone(), ahead);
         self.steps.conditions.iter().map(|step| narrowed(shared.clone(), step.0.clone())).collect()
-    }
-
-    async fn count(self, matching: &Matching) -> Result<u64> {
-        let GroupLister { dispatch, directory, .. } = self.lister;
-        let shares = TallyCollector { dispatch, directory }
-            .shares(matching.clone(), Counting::default())
-            .await?;
-        shares.iter().map(|share| Ok(from_bytes::<Tally>(&share.tally)?.all.rows)).sum()
     }
 
     /// Those of a `lot` of groups, each of which comes with its rows of the `rarest` step. Absent if
