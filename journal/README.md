@@ -74,6 +74,7 @@ An entry whose code has been deleted says so under its title.
 | [mining](mining.md) | Deep rankings, their separation, and the nearest of several examples | Current |
 | [samples](samples.md) | Fair samples, quotas for each value, and clips that overlap | Current |
 | [clips](clips.md) | Sequences of rows, from their rarest step | Current |
+| [edges-of-windows](edges-of-windows.md) | How far a window gives way on times that were computed | Current |
 | [clips-by-example](clips-by-example.md) | Moments like an example, from a search for each of its rows and the codes of whole episodes | Current |
 | [recipes](recipes.md) | Why an engine makes the recipes' changes | Current |
 | [python-client](python-client.md) | The Python client | Current |

@@ -49,4 +49,6 @@ A mined set meets the target. A short page misses it, since it hashes every matc
 
 ## The edges of a window on floats
 
+[Another rule](edges-of-windows.md) has since replaced this one.
+
 A window has the rows of `order BETWEEN t - around AND t + around`, where `t` is the hit's value written as a literal. A float with a fraction and over 6 digits, or such a double with over 15, stands for every `t` that rounds to it.

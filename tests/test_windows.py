@@ -33,6 +33,18 @@ COLUMNS = {
     "timestamptz": (pa.array([NOON.replace(tzinfo=UTC) + it for it in TENTHS]), LENGTHS),
 }
 RATES = {"float": pa.float32(), "double": pa.float64()}
+FRAMES, EPOCH = np.arange(ROWS), 1_799_591_760.123
+# Ways to work out the times of twenty frames a second.
+CLOCKS = {
+    "float": (FRAMES / 20).astype(np.float32),
+    "double": FRAMES / 20,
+    "product": FRAMES * 0.05,
+    "widened": (FRAMES.astype(np.float32) * np.float32(0.05)).astype(np.float64),
+    "sum": np.full(ROWS, 0.05).cumsum(),
+    "float_sum": np.full(ROWS, 0.05, np.float32).cumsum(),
+    "epoch": EPOCH + FRAMES * 0.05,
+    "elapsed": (EPOCH + FRAMES * 0.05) - EPOCH,
+}
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +52,8 @@ def rows():
     columns = {f"at_{name}": values for name, (values, _) in COLUMNS.items()}
     thirtieths = [frame / 30 for frame in range(ROWS)]
     columns |= {f"video_{name}": pa.array(thirtieths, kind) for name, kind in RATES.items()}
+    columns |= {f"by_{name}": times for name, times in CLOCKS.items()}
+    columns["uneven"] = np.r_[9 - 1e-7, 9, 10, 11, 11 + 1e-7, 20 + FRAMES[5:]]
     return pa.table({"frame": range(ROWS), "episode": [0] * ROWS} | columns)
 
 
@@ -82,3 +96,22 @@ def test_a_window_equals_between(service, table, rows, name):
 def test_rounded_times_keep_both_edge_frames(service, table, name):
     for hit in range(30, ROWS - 30):
         assert clip(service, table, hit, f"video_{name}", 1) == list(range(hit - 30, hit + 31))
+
+
+@pytest.mark.parametrize("name", CLOCKS)
+@pytest.mark.parametrize("seconds", [0.15, 1])
+def test_w605_computed_times_keep_both_edge_frames_and_gain_none(service, table, name, seconds):
+    edge, order = round(20 * seconds), {"order": f"by_{name}"}
+    hits, window = range(edge, ROWS - edge), {"by": "episode", "around": seconds, "merge": False}
+    request = {"filter": f"frame BETWEEN {hits[0]} AND {hits[-1]}", "order_by": "frame"}
+    found = mine(service, table, **request, limit=ROWS, select=["frame"], window=window | order)
+    assert found["frame"].to_pylist() == [it + at for it in hits for at in range(-edge, edge + 1)]
+    for apart, clips in [(edge, 1), (edge + 1, 0)]:
+        for first in range(0, ROWS - apart, 7):
+            steps = {"steps": [f"frame = {first}", f"frame = {first + apart}"], "within": seconds}
+            answer = service.search(table, clips={"by": ["episode"]} | order | steps)
+            assert len(answer["hits"]) == clips, steps
+
+
+def test_a_double_that_lies_just_outside_is_not_taken_for_a_rounded_float(service, table):
+    assert clip(service, table, 2, "uneven", 1) == [1, 2, 3]

@@ -12,9 +12,7 @@ pub fn reach(text: &str, column: &Type) -> Result<ValueReach, FilterError> {
     const NUMBER: &str = "a number from 0 up";
     let number = text.trim().parse().ok().filter(|it: &f64| (0.0..f64::INFINITY).contains(it));
     let (reach, wanted) = match column.as_primitive_type() {
-        Some(kind @ (Float | Double)) => {
-            (number.map(|reach| ValueReach::Real { reach, is_single: *kind == Float }), NUMBER)
-        }
+        Some(Float | Double) => (number.map(ValueReach::Real), NUMBER),
         Some(Int | Long) => (number.and_then(|it| digits(text, it, 0)), NUMBER),
         Some(Decimal { scale, .. }) => (number.and_then(|it| digits(text, it, *scale)), NUMBER),
         Some(kind @ (Date | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs)) => {

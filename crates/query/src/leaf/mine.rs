@@ -147,7 +147,7 @@ fn keys(
 fn for_each_clipped(
     reads: &Reads,
     scope: &SegmentMatches,
-    Clips { by, order, of_keys }: &Clips,
+    Clips { by, order, reaches, of_keys }: &Clips,
     mut visit: impl FnMut(InClip),
 ) -> lakepin_blocks::Result<()> {
     // For each row, one more than the index of its key.
@@ -168,7 +168,8 @@ fn for_each_clipped(
         let clips = &of_keys[at as usize].1;
         let reaching = &clips[clips.partition_point(|clip| clip.furthest < *value)..];
         let begun = reaching.iter().take_while(|clip| clip.range.start() <= value);
-        for clip in begun.filter(|clip| clip.range.end() >= value).take(CLIPPED_ROWS + 1 - visited)
+        for clip in
+            begun.filter(|clip| clip.holds(*value, *reaches)).take(CLIPPED_ROWS + 1 - visited)
         {
             visit((row, clip.number, value.abs_diff(*clip.range.start())));
             visited += 1;

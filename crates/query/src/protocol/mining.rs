@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use lakepin_segment::filter::Key;
+use lakepin_segment::filter::{Key, ValueReach};
 use lakepin_segment::vector::{CellId, Sweep};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -75,13 +75,18 @@ pub type RowsOfKey = (Key, Vec<RowId>);
 pub struct Clips {
     pub by: i32,
     pub order: i32,
+    /// How far a clip reaches back from its first hit and ahead from its last, if at all.
+    pub reaches: [Option<ValueReach>; 2],
     /// By ascending key. The ranges of one key ascend by their starts.
     pub of_keys: Vec<(Key, Vec<Clip>)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Clip {
+    /// From the least to the greatest key that it may hold.
     pub range: RangeInclusive<i128>,
+    /// The keys of its first and its last hit.
+    pub hits: [i128; 2],
     /// The greatest end of its range and the earlier ones.
     pub furthest: i128,
     pub number: u32,
@@ -96,6 +101,19 @@ pub struct ClippedRow {
     pub clip: u32,
     /// Orders the rows of one clip.
     pub offset: u128,
+}
+
+impl Clip {
+    /// Whether it holds a row with this `key`, given the `reaches` of its [`Clips`].
+    pub fn holds(&self, key: i128, [back, ahead]: [Option<ValueReach>; 2]) -> bool {
+        let [first, last] = self.hits;
+        match key {
+            _ if !self.range.contains(&key) => false,
+            _ if key < first => back.is_some_and(|it| it.reaches(first, key)),
+            _ if key > last => ahead.is_some_and(|it| it.reaches(last, key)),
+            _ => true,
+        }
+    }
 }
 
 impl ScorePlace {

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use lakepin_blocks::{ObjectId, Reads, Result};
+use serde::{Deserialize, Serialize};
 
 use super::bin::holds_any;
 use super::key::{Key, float_of_rank, float_rank};
@@ -41,7 +42,7 @@ impl Predicate {
 }
 
 /// How far from a value of some column another may lie.
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum ValueReach {
     /// In the units of the keys.
     Whole(i128),
@@ -53,16 +54,12 @@ pub enum ValueReach {
         infinity: i128,
     },
     /// For a column of floats or doubles.
-    Real {
-        /// The distance.
-        reach: f64,
-        /// Whether they are floats.
-        is_single: bool,
-    },
+    Real(f64),
 }
 
 impl ValueReach {
-    /// The keys within reach of `key`. Only its equals are near one that is infinite or not a number.
+    /// From the least to the greatest key that `key` [reaches](Self::reaches).
+    /// Only its equals are near one that is infinite or not a number.
     pub fn around(self, key: &Key) -> Option<RangeInclusive<i128>> {
         let &Key::Number(number) = key else { return None };
         match self {
@@ -70,11 +67,21 @@ impl ValueReach {
             Self::Time { nanos, infinity } if number.abs() < infinity => {
                 Some((number - nanos).max(1 - infinity)..=(number + nanos).min(infinity - 1))
             }
-            Self::Real { reach, is_single } if float_of_rank(number).is_finite() => {
-                let values = real_reach::around(float_of_rank(number), reach, is_single);
+            Self::Real(reach) if float_of_rank(number).is_finite() => {
+                let values = real_reach::around(float_of_rank(number), reach);
                 Some(float_rank(*values.start()).into()..=float_rank(*values.end()).into())
             }
             _ => Some(number..=number),
+        }
+    }
+
+    /// Whether the key `other` lies within reach of the key `own`.
+    pub fn reaches(self, own: i128, other: i128) -> bool {
+        match self {
+            Self::Real(reach) if float_of_rank(own).is_finite() => {
+                real_reach::is_near(float_of_rank(own), float_of_rank(other), reach)
+            }
+            _ => self.around(&Key::Number(own)).is_some_and(|keys| keys.contains(&other)),
         }
     }
 }

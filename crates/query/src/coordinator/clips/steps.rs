@@ -202,6 +202,6 @@ fn first_clip(steps: &[&[ListedRow]], within: ValueReach) -> Option<[i128; 2]> {
         let start = earlier.iter().try_rfold(end, |next, rows| {
             rows[..rows.partition_point(|(value, _)| *value < next)].last().map(|(value, _)| *value)
         })?;
-        around(start, within).contains(&end).then_some([start, end])
+        within.reaches(start, end).then_some([start, end])
     })
 }

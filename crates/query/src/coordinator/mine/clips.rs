@@ -30,6 +30,8 @@ struct HitWindow {
     /// All windows with one key share it.
     by: Arc<Key>,
     range: RangeInclusive<i128>,
+    /// As in a [`Clip`].
+    hits: [i128; 2],
     rank: u32,
 }
 
@@ -51,7 +53,7 @@ pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -
     for of_keys in
         lots(of_keys, NAMED_AT_ONCE, |(key, clips)| clips.len() + key.text_len() / BYTES_A_NAME)
     {
-        let clips = Clips { by: plan.by, order: plan.order, of_keys };
+        let clips = Clips { by: plan.by, order: plan.order, reaches: plan.reaches, of_keys };
         let task = MineTask::CountClipped(clips.clone());
         let counts =
             steps.ask::<(u32, usize)>("window", None, rows_with_keys(&clips), task).await?;
@@ -103,8 +105,9 @@ async fn windows(
                 Arc::new(by)
             });
             windows.extend(rows.into_iter().filter_map(|(row, order)| {
-                let (range, rank) = (plan.around(&order)?, *ranks.get(&row)?);
-                Some(HitWindow { by: by.clone(), range, rank })
+                let Key::Number(own) = order else { return None };
+                let (range, rank) = (plan.around(own)?, *ranks.get(&row)?);
+                Some(HitWindow { by: by.clone(), range, hits: [own; 2], rank })
             }));
             keys.insert(by);
         }
@@ -123,6 +126,7 @@ fn merged(mut windows: Vec<HitWindow>, hits: usize, merges: bool) -> Merged {
         let overlaps = merges && next.by == clip.by && next.range.start() <= clip.range.end();
         if overlaps {
             clip.range = *clip.range.start()..=*clip.range.end().max(next.range.end());
+            clip.hits = [clip.hits[0].min(next.hits[0]), clip.hits[1].max(next.hits[1])];
             clip.rank = clip.rank.min(next.rank);
         }
         overlaps
@@ -135,7 +139,7 @@ fn merged(mut windows: Vec<HitWindow>, hits: usize, merges: bool) -> Merged {
         let mut furthest = i128::MIN;
         let clip = |it: &HitWindow| {
             furthest = furthest.max(*it.range.end());
-            Clip { range: it.range.clone(), furthest, number: number(it.rank) }
+            Clip { range: it.range.clone(), hits: it.hits, furthest, number: number(it.rank) }
         };
         (Key::clone(&clips[0].by), clips.iter().map(clip).collect())
     });
@@ -156,12 +160,19 @@ mod tests {
 
     #[test]
     fn windows_that_overlap_make_a_clip_which_is_numbered_by_its_best_hit() {
-        let windows =
-            [(7, 10..=14, 3), (7, 20..=24, 0), (5, 12..=16, 4), (7, 14..=18, 2), (7, 25..=29, 5)];
-        let windows =
-            windows.map(|(by, range, rank)| HitWindow { by: Key::Number(by).into(), range, rank });
-        let clip =
-            |range: RangeInclusive<_>, number| Clip { furthest: *range.end(), range, number };
+        let hits = [(7, 12, 3), (7, 22, 0), (5, 14, 4), (7, 16, 2), (7, 27, 5)];
+        let windows = hits.map(|(by, at, rank)| HitWindow {
+            by: Key::Number(by).into(),
+            range: at - 2..=at + 2,
+            hits: [at; 2],
+            rank,
+        });
+        let clip = |range: RangeInclusive<i128>, number| Clip {
+            hits: [range.start() + 2, range.end() - 2],
+            furthest: *range.end(),
+            range,
+            number,
+        };
         let of_keys = vec![
             (Key::Number(5), vec![clip(12..=16, 3)]),
             (Key::Number(7), vec![clip(10..=18, 2), clip(20..=24, 0), clip(25..=29, 4)]),

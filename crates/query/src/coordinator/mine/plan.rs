@@ -31,7 +31,7 @@ pub struct WindowPlan {
     pub by: i32,
     pub order: i32,
     /// How far it reaches back and ahead, if at all.
-    reaches: [Option<ValueReach>; 2],
+    pub reaches: [Option<ValueReach>; 2],
     pub merges: bool,
 }
 
@@ -97,9 +97,9 @@ impl WindowPlan {
         })
     }
 
-    /// The keys of `order` in the window of a hit that has `key`.
-    pub fn around(&self, key: &Key) -> Option<RangeInclusive<i128>> {
-        let &Key::Number(own) = key else { return None };
+    /// From the least to the greatest key of `order` in the window of a hit that has its `own`.
+    pub fn around(&self, own: i128) -> Option<RangeInclusive<i128>> {
+        let key = &Key::Number(own);
         let [back, ahead] =
             self.reaches.map(|reach| reach.map_or(Some(own..=own), |it| it.around(key)));
         Some(*back?.start()..=*ahead?.end())
