@@ -1,5 +1,6 @@
 """`clips` by example, against every clip's score in NumPy."""
 
+import json
 import random
 from datetime import UTC, datetime, timedelta
 from itertools import islice, product
@@ -311,6 +312,33 @@ def test_python_exports_batches_and_the_command_give_the_same_clips(
     assert lake.lakepin(*search, *flags).stdout.split()[:4] == ["score", "start", "end", "frame_id"]
 
 
+def test_b650_a_repeat_finds_clips_that_the_search_no_longer_gives(lake, service, table, tmp_path):
+    """The file is what a search might have given that missed some groups and some of their clips."""
+    frames, first = lakepin.Client(service.urls).table(TABLE), tmp_path / "first.parquet"
+    frames.export(first, clips=BY_EPISODE, like=LIKE, limit=12, filter="force > 0.5")
+    rows = pq.read_table(first)
+    query = json.loads(rows.schema.metadata[b"query"])
+    del query["filter"]
+    record = rows.schema.metadata | {b"query": json.dumps(query)}
+    pq.write_table(rows.replace_schema_metadata(record), first)
+    assert in_arrow(frames.search(clips=BY_EPISODE, like=LIKE, limit=12).to_arrow()) != in_arrow(
+        rows
+    )
+
+    frames.repeat(first, second := tmp_path / "second.parquet", page_rows=5)
+    flags = [
+        f"--url={service.urls[0]}",
+        "--repeat",
+        second,
+        "-o",
+        third := tmp_path / "third.parquet",
+    ]
+    lake.lakepin("search", TABLE, *flags)
+    for again in (second, third):
+        assert pq.read_table(again).to_pylist() == rows.to_pylist()
+        assert lakepin.Export.read(again).query["clips"] == BY_EPISODE
+
+
 def test_an_earlier_snapshot_a_subquery_and_a_join_hold_for_clips(lake, service, table, oracle):
     def firsts(**request):
         hits = service.search(table, **MOMENT | request, exact=True, limit=100)["hits"]
@@ -364,6 +392,7 @@ def test_what_cannot_hold_is_refused(service, table):
         ({"vector": {"like": LIKE, "combine": "nearest"}}, "and `combine`"),
         ({"vector": {"like": LIKE, "max_distance": 0.5}}, "only the best"),
         ({"count": True}, "only the best"),
+        ({"clips": BY_EPISODE | {"among": {"a": list(range(10_001))}}}, "10,000 rows at most"),
         ({"clips": BY_EPISODE | {"within": "1s"}}, "either by `steps`"),
         ({"clips": BY_EPISODE | {"steps": ["TRUE", "TRUE"]}}, "either by `steps`"),
         ({"clips": BY_EPISODE | {"order": "site"}}, "has no distances"),

@@ -96,6 +96,48 @@ def test_a_repeat_finds_the_files_own_hits(handle, shell, changed, tmp_path, kin
     assert pq.read_table(third).drop_columns("episode").to_pylist() == changed[kind].to_list()
 
 
+@pytest.fixture(scope="module")
+def join(lake, service):
+    episodes = pa.table({"episode": np.arange(ROWS // 10), "site": np.arange(ROWS // 10) % 7})
+    service.index(lake.create_table("robots.sites", episodes), "--filter=episode,site")
+    return ["--join=ep=robots.sites:episode", "--select=id,ep.site"]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_w606_a_join_adds_columns_to_the_same_rows(handle, shell, changed, join, tmp_path, kind):
+    first, second, third = (tmp_path / f"{number}.parquet" for number in range(3))
+    changed[kind].to_parquet(first)
+    shell(f"--repeat={first}", *join, "-o", second)
+    assert pq.read_table(second).drop_columns("ep.site").to_pylist() == changed[kind].to_list()
+    handle.repeat(second, third)
+    assert pq.read_table(third).to_pylist() == pq.read_table(second).to_pylist()
+    with pytest.raises(lakepin.BadRequest, match="reading: the ranking is approximate"):
+        handle.mine(**changed[kind].query, join={"ep": ("robots.sites", ["episode"])})
+
+
+def test_w606_an_export_is_held_to_its_rows_whatever_it_joins(handle, shell, join, tmp_path):
+    handle.export(edited := tmp_path / "hits.parquet", like="id = 1", limit=10)
+    pq.write_table(pq.read_table(edited).slice(1), edited)
+    done = shell(f"--repeat={edited}", *join, command="search", check=False)
+    assert done.returncode == 2 and "edited" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("recorded", "flag", "ids"),
+    [
+        ({"before": 1, "after": 2}, "--window-before=0", [7, 8, 9]),
+        ({"before": 1, "after": 2}, "--window-after=0", [6, 7]),
+        ({"around": 1}, "--window-before=2", [5, 6, 7, 8]),
+        ({"before": 2, "after": 0}, "--window=1", [6, 7, 8]),
+    ],
+)
+def test_w606_a_flag_replaces_only_its_own_side(handle, shell, tmp_path, recorded, flag, ids):
+    window, path = {"by": "episode", "order": "id"} | recorded, tmp_path / "set.parquet"
+    handle.mine(filter="id = 7", window=window).to_parquet(path)
+    shell(f"--repeat={path}", flag, "-o", path)
+    assert pq.read_table(path)["id"].to_pylist() == ids
+
+
 @pytest.mark.parametrize("has_changed", [False, True])
 def test_an_edited_file_is_refused(handle, shell, changed, tmp_path, has_changed):
     mined = changed["plain"] if has_changed else handle.mine(like="id = 1", window=WINDOW)

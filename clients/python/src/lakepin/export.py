@@ -168,13 +168,15 @@ class Chosen:
 
     def widened(self, query: Query) -> Query:
         """An exact search that holds them all."""
+        if clips := query.get("clips"):
+            return query | {"clips": {**clips, "among": self.by_file()}, "limit": None}
         return query | {"max_distance": self._max_distance, "distinct_by": None, "limit": None}
 
     def among(self, hits: pa.Table) -> pa.Table:
         return hits.filter(pa.array([it in self._addresses for it in _addresses(hits)], pa.bool_()))
 
     def by_file(self) -> dict[str, list[int]]:
-        """Their positions, as the `among` of a request to mine."""
+        """Their positions, as the `among` of a request."""
         rows = defaultdict[str, list[int]](list)
         for file, position in self._addresses:
             rows[file].append(position)

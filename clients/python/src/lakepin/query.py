@@ -37,6 +37,8 @@ class Clips(TypedDict):
     steps: NotRequired[Sequence[str]]
     within: NotRequired[str | float | timedelta]
     """How far the last step may lie after the first."""
+    among: NotRequired[Mapping[str, Sequence[int]]]
+    """With an example, the only rows that may begin a clip, as their positions by data file."""
 
 
 class Query(TypedDict, total=False):

@@ -10,7 +10,7 @@ use super::{
     BatchRequest, ClipSearch, ClipWindow, Combine, ErrorCode, MineRequest, Priority, QueryError,
     SearchRequest, SnapshotChoice, TextSearch, VectorSearch, may_read_a_table, parse_body,
 };
-use crate::limits::{CLIP_STEPS, DEFAULT_STALENESS_MS};
+use crate::limits::{CLIP_STEPS, DEFAULT_STALENESS_MS, HITS};
 
 /// Whether it is broken, the field at fault, and the reason.
 type Rule = (bool, &'static str, &'static str);
@@ -193,6 +193,7 @@ impl ClipSearch {
                     "clips",
                     "say `within` how long the last step follows the first",
                 ),
+                (self.among.is_some(), "clips.among", "it is only for clips by example"),
             ])?,
         }
         check([
@@ -244,6 +245,11 @@ impl ClipSearch {
                 search.count || vector.max_distance.is_some(),
                 "clips",
                 "an example finds only the best ones: leave out `count` and `max_distance`",
+            ),
+            (
+                self.among.iter().flatten().map(|(_, rows)| rows.len()).sum::<usize>() > HITS,
+                "clips.among",
+                "it may name 10,000 rows at most",
             ),
         ])
     }

@@ -215,6 +215,10 @@ pub struct ClipSearch {
     #[serde(default, deserialize_with = "text_or_number", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Around>)]
     pub within: Option<String>,
+    /// With an example: the only rows that may begin a clip, as up to 10,000 positions by data file. The search is
+    /// then exact, so a repeat finds an export's own hits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub among: Option<BTreeMap<String, Vec<u64>>>,
 }
 
 /// The vector to rank by: one of `values`, `like`, `prompt` and `image`.

@@ -1,10 +1,13 @@
 //! Finds the example rows of a vector search, and makes its [`Aim`] of them.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use futures::future::join_all;
 use itertools::Itertools;
 use lakepin_segment::filter::Pick;
 use lakepin_segment::vector::{Approximate, Metric};
-use lakepin_segment::{RowSet, VectorColumn};
+use lakepin_segment::{Address, RowSet, VectorColumn};
 
 use super::aim::{Aim, Alternative, example_vector};
 use super::cells::CellSearcher;
@@ -14,7 +17,10 @@ use super::plan::{Plan, VectorPlan, bad, example_name};
 use super::rows::RowFetcher;
 use super::shared::Examples;
 use crate::failure::Result;
-use crate::protocol::{Example, Matching, SegmentTask, UsableVectors};
+use crate::protocol::{Example, Matching, RowId, SegmentTask, UsableVectors};
+
+/// The filters of one call. Each may make a node read a cell, which the call holds until it ends.
+pub const FILTERS_A_CALL: usize = 1_024;
 
 /// Finds the example rows of one query.
 #[derive(Clone, Copy)]
@@ -91,6 +97,26 @@ impl ExampleFinder<'_> {
             picked.iter_mut().zip(of_node).for_each(|(rows, more)| rows.extend(more));
         }
         Ok(picked)
+    }
+
+    /// The live rows at some `positions` in each data file, in ascending order.
+    pub async fn rows_at(
+        self,
+        positions: &BTreeMap<String, Vec<u64>>,
+        column: VectorColumn,
+    ) -> Result<Vec<RowId>> {
+        let picks = positions.iter().flat_map(|(file, positions)| {
+            let file = Arc::<str>::from(file.as_str());
+            positions
+                .iter()
+                .map(move |&position| Pick::Row(Address { file: file.clone(), position }))
+        });
+        let (picks, mut rows) = (picks.collect_vec(), Vec::new());
+        for picks in picks.chunks(FILTERS_A_CALL) {
+            let picked = self.picked_rows(fastrand::u64(..), picks, column.field).await?;
+            rows.extend(picked.iter().flatten().map(|example| example.row));
+        }
+        Ok(rows.into_iter().sorted_unstable().dedup().collect())
     }
 
     /// The row of each filter of `like`, and then of `unlike`.

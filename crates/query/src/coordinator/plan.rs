@@ -321,7 +321,7 @@ impl<'a> Names<'a> {
         Ok(Order::Column { field: self.scalar("order_by", name)?, descending })
     }
 
-    fn clips(&self, ClipSearch { by, order, steps, within }: &ClipSearch) -> Result<ClipPlan> {
+    fn clips(&self, ClipSearch { by, order, steps, within, .. }: &ClipSearch) -> Result<ClipPlan> {
         let by = by.iter().map(|name| self.scalar("clips.by", name)).try_collect()?;
         let order = self.scalar("clips.order", order)?;
         let kind =

@@ -290,8 +290,13 @@ impl<'a> Query<'a> {
                 StepClips { lister, fetcher, plan, steps, progress, counts }.answer().await
             }
             (None, RankBy::Nearest(vector)) => {
+                let among = match self.request.clips.as_ref().and_then(|it| it.among.as_ref()) {
+                    Some(among) => Some(self.examples().rows_at(among, vector.column).await?),
+                    None => None,
+                };
+                let (cells, among) = (self.cells(), among.as_deref());
                 let by_example =
-                    ExampleClips { lister, cells: self.cells(), fetcher, plan, vector, progress };
+                    ExampleClips { lister, cells, fetcher, plan, vector, progress, among };
                 Ok((by_example.answer().await?, Counted::default()))
             }
             (None, _) => Err(bad("clips", "give `steps` or a `vector.like`").into()),

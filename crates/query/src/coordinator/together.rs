@@ -8,12 +8,10 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 
+use super::examples::FILTERS_A_CALL;
 use super::query::Query;
 use super::shared::{ExampleFilter, Examples, Fetch, Fetches, SEARCHING};
 use crate::failure::Result;
-
-/// The filters of one call. Each may make a node read a cell, which the call holds until it ends.
-const FILTERS_A_CALL: usize = 1_024;
 
 /// Finds the rows that the `filters` pick, through any `query` of the group.
 pub async fn look_up_examples(

@@ -100,12 +100,15 @@ impl Args {
         Ok(mining)
     }
 
-    /// The `earlier` window, with the fields that flags replace. Its reach is replaced as a whole.
+    /// The `earlier` window, with the fields that flags replace.
     fn window_from(&self, earlier: Option<ClipWindow>) -> anyhow::Result<Option<ClipWindow>> {
         let mut window = earlier.unwrap_or_default();
-        let reach = [&self.window, &self.window_before, &self.window_after].map(Clone::clone);
-        if reach.iter().any(Option::is_some) {
-            [window.around, window.before, window.after] = reach;
+        if self.window.is_some() {
+            (window.around, window.before, window.after) = (self.window.clone(), None, None);
+        } else if self.window_before.is_some() || self.window_after.is_some() {
+            let around = window.around.take();
+            window.before = self.window_before.clone().or(window.before).or(around.clone());
+            window.after = self.window_after.clone().or(window.after).or(around);
         }
         window.by = self.window_by.clone().unwrap_or(window.by);
         window.order = self.window_order.clone().unwrap_or(window.order);

@@ -290,6 +290,7 @@ impl QueryArgs {
             side_snapshots.retain(|_, it| it.as_ref().is_some_and(|it| it.schema_id().is_none()));
         }
         for (table, text) in self.side_snapshot {
+            side_snapshots.retain(|other, _| !other.eq_ignore_ascii_case(&table));
             side_snapshots.insert(table, Some(SideSnapshot::Chosen(text.choice)));
         }
         if let Some(alias) = self.join.iter().map(|it| &it.0).duplicates().next() {
@@ -316,6 +317,7 @@ impl QueryArgs {
             order: self.clips_order.unwrap_or(recorded.order),
             steps: if self.step.is_empty() { recorded.steps } else { self.step },
             within: self.within.or(recorded.within),
+            among: recorded.among,
         };
         let clips = Some(clips).filter(|clips| *clips != ClipSearch::default());
         ensure!(

@@ -89,16 +89,7 @@ pub async fn repeated(
             _ => request.snapshot = query.snapshot.clone(),
         }
     }
-    let (select, deadline_ms) = (request.select.clone(), request.deadline_ms);
-    let (max_staleness_ms, explain) = (request.max_staleness_ms, request.explain);
-    let is_same = request.clone().without_counts()
-        == SearchRequest {
-            select,
-            deadline_ms,
-            max_staleness_ms,
-            explain,
-            ..query.without_counts()
-        };
+    let is_same = has_the_rows_of(&request, &query, table);
     let is_fused = request.rank.is_some();
     let rows = is_same.then(|| Digest::of_file(&source.path, is_fused));
     let rows = rows.transpose().with_context(|| source.unreadable())?;
@@ -111,6 +102,31 @@ pub async fn repeated(
     let chosen_sides = flags.applied_to(unfixed, table)?.side_snapshots.into_keys().collect();
     let recorded = Recorded { snapshot: snapshot.map(|it| it.id), rows, page_rows };
     Ok((request, Some(recorded), chosen_sides))
+}
+
+/// Whether a `request` for the `searched` table differs from the `recorded` one only in what has no say in its rows.
+fn has_the_rows_of(
+    request: &SearchRequest,
+    recorded: &SearchRequest,
+    searched: &TableName,
+) -> bool {
+    // A join keeps every row, so it counts only if the filter names it.
+    let filter = recorded.filter.as_deref().unwrap_or_default().to_lowercase();
+    let chooses_rows = |alias: &String| {
+        recorded.join.contains_key(alias) && filter.contains(&alias.to_lowercase())
+    };
+    let was_read = |table: &String| {
+        let mut read = recorded.side_snapshots.keys().cloned().chain([searched.to_string()]);
+        read.any(|it| it.eq_ignore_ascii_case(table))
+    };
+    let [asked, recorded] = [request, recorded].map(|request| {
+        let mut request = request.clone().without_counts();
+        request.join.retain(|alias, _| chooses_rows(alias));
+        request.side_snapshots.retain(|table, _| was_read(table));
+        (request.select, request.explain) = (None, false);
+        SearchRequest { deadline_ms: None, max_staleness_ms: None, ..request }
+    });
+    asked == recorded
 }
 
 /// Whether `choice` is a ref that has another snapshot in one of the tables whose `sides` answered.
@@ -319,11 +335,17 @@ pub async fn widened(
         return Ok(None);
     }
     let (hits, farthest) = hits_of(file)?;
-    vector.max_distance = Some(farthest + farthest.abs() * ROUNDING);
+    let mut wide = SearchRequest { distinct_by: None, ..request.clone() };
+    match &mut wide.clips {
+        Some(clips) => clips.among = Some(hits.clone()),
+        None => {
+            vector.max_distance = Some(farthest + farthest.abs() * ROUNDING);
+            wide.vector = Some(vector);
+        }
+    }
     let chosen =
         Chosen(hits.into_iter().map(|(file, it)| (file, it.into_iter().collect())).collect());
-    let request = SearchRequest { vector: Some(vector), distinct_by: None, ..request.clone() };
-    Ok(Some((request, chosen)))
+    Ok(Some((wide, chosen)))
 }
 
 /// The positions of the rows of a file that have a score, by data file, and the greatest score.

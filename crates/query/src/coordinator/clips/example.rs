@@ -24,8 +24,8 @@ use crate::coordinator::plan::{Plan, VectorPlan, bad};
 use crate::coordinator::rows::RowFetcher;
 use crate::failure::Result;
 use crate::limits::{CLIP_EXAMPLE_ROWS, CLIP_ROWS, DEFAULT_HITS, HITS};
-use crate::protocol::Matching;
 use crate::protocol::clips::{ANYWHERE, Group, ListedRow, bytes_of_group};
+use crate::protocol::{Matching, RowId};
 
 /// The first lists have so many groups for each clip that is wanted, and so many more.
 const FIRST_DEPTH: (usize, usize) = (3, 80);
@@ -48,6 +48,8 @@ pub struct ExampleClips<'a> {
     pub plan: &'a Plan,
     pub vector: &'a VectorPlan,
     pub progress: &'a PagingProgress,
+    /// The only rows that may begin a clip, in ascending order.
+    pub among: Option<&'a [RowId]>,
 }
 
 /// What the query has learnt so far.
@@ -63,7 +65,8 @@ impl ExampleClips<'_> {
         let Self { lister, fetcher, plan, progress, .. } = self;
         let admission = &lister.dispatch.node.admission;
         let (own, queries) = self.example().await?;
-        let (column, is_certain) = (self.vector.column, self.cells.is_exact);
+        let (column, is_certain) =
+            (self.vector.column, self.cells.is_exact || self.among.is_some());
         let _memory =
             admission.reserve(Use::Clips, queries.len() * size_of_val(&queries[0][..]))?;
         let example = &Arc::new(GapSearch { queries, metric: column.metric, is_certain });
@@ -157,7 +160,8 @@ impl ExampleClips<'_> {
 
     /// The rows that may begin a clip, unless all may.
     fn firsts(self) -> Option<Matching> {
-        Some(self.plan.ranked_by_vector()).filter(|it| it.filter.is_some() || it.text.is_some())
+        let firsts = Matching { among: self.among.map(Vec::from), ..self.plan.ranked_by_vector() };
+        Some(firsts).filter(|it| it.filter.is_some() || it.text.is_some() || it.among.is_some())
     }
 
     /// About how many rows a [scan](Self::scan) for clips of this `length` scores, unless it would be refused.
@@ -174,7 +178,7 @@ impl ExampleClips<'_> {
 
     /// Scores every group that has a matching row.
     async fn scan(self, scorer: ClipScorer<'_>, found: &mut Findings) -> Result<()> {
-        let listed = self.lister.list(self.plan.ranked_by_vector(), None, CLIP_ROWS).await?;
+        let listed = self.lister.list(self.firsts().unwrap_or_default(), None, CLIP_ROWS).await?;
         let too_many = || {
             too_large("every group has to be scored, and the query matches", "narrow the filter")
         };

@@ -7,6 +7,7 @@
 use std::fmt;
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::MinedRow;
@@ -28,8 +29,10 @@ pub type Among = HashMap<String, HashSet<u64>>;
 
 /// What a request with an approximate ranking must agree with.
 pub struct Repeat {
-    /// A digest of the fields that choose its hits.
+    /// A digest of the fields that choose its hits, but for its joins.
     fields: u64,
+    /// The table and a digest of each of those.
+    joins: Vec<(String, u64)>,
     is_fused: bool,
     earlier: Option<Found>,
     among: Option<Among>,
@@ -60,8 +63,8 @@ impl Repeat {
             fields: digest(&asked)
                 ^ search.since.as_ref().map_or(0, |it| digest(&it.key))
                 ^ search.since.as_ref().and_then(|it| it.now).map_or(0, |it| digest(&it))
-                ^ mining.per.iter().next().map_or(0, |per| digest(&per))
-                ^ search.join.iter().fold(0, |all, joined| all ^ digest(&joined)),
+                ^ mining.per.iter().next().map_or(0, |per| digest(&per)),
+            joins: search.join.iter().map(|it| (it.1.table.clone(), digest(&it))).collect(),
             is_fused: rank.is_some(),
             earlier,
             among: None,
@@ -84,15 +87,25 @@ impl Repeat {
         self.among.as_ref()
     }
 
-    /// What the same question found before, where an answer says this `about` itself.
+    /// What the same question found before, where an answer says this `about` itself. A join that was added since
+    /// changes no hit: it keeps every row, and the same filter cannot name it. Its table may have been read before.
     fn earlier(&self, about: &AnswerBody) -> Option<Found> {
-        self.earlier.filter(|earlier| earlier.question == self.question(about))
+        let mut questions = self.joins.iter().powerset().flat_map(|added| {
+            let new_tables = added.iter().map(|(table, _)| table.as_str()).powerset();
+            new_tables.map(|new_tables| self.question(about, &added, &new_tables)).collect_vec()
+        });
+        self.earlier.filter(|earlier| questions.contains(&earlier.question))
     }
 
-    fn question(&self, about: &AnswerBody) -> u64 {
-        let sides = about.side_snapshots.values().map(|it| Some(it.as_ref()?.id));
+    /// A digest of the question without some `joins`, and without the snapshots of some `tables`.
+    fn question(&self, about: &AnswerBody, joins: &[&(String, u64)], tables: &[&str]) -> u64 {
+        let others = self.joins.iter().filter(|joined| !joins.contains(joined));
+        let fields = others.fold(self.fields, |all, (_, digest)| all ^ digest);
+        let is_read = |table: &str| !tables.iter().any(|it| it.eq_ignore_ascii_case(table));
+        let sides = about.side_snapshots.iter().filter(|(table, _)| is_read(table));
+        let sides = sides.map(|(_, snapshot)| Some(snapshot.as_ref()?.id));
         let sides: Vec<_> = sides.chain(about.since.as_ref().map(|it| Some(it.id))).collect();
-        digest(&(self.fields, about.snapshot.as_ref().map(|it| it.id), sides, about.now))
+        digest(&(fields, about.snapshot.as_ref().map(|it| it.id), sides, about.now))
     }
 
     /// Refuses `among` for another question than the earlier one, before any long work.
@@ -105,7 +118,8 @@ impl Repeat {
 
     /// The reading of `about` with a note of these `hits`, unless the same question had others.
     pub fn check(&self, about: AnswerBody, hits: &[MinedRow]) -> Result<Reading, QueryError> {
-        let mut found = Found { question: self.question(&about), hits: 0, worst_score: 0.0 };
+        let mut found =
+            Found { question: self.question(&about, &[], &[]), hits: 0, worst_score: 0.0 };
         for MinedRow { address, score, .. } in hits {
             // Only fused scores depend on the other hits, and only they are the same to the last bit.
             let fused = score.filter(|_| self.is_fused).map_or(0, f64::to_bits);
