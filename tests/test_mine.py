@@ -322,6 +322,15 @@ def test_a_stream_that_fails_names_the_cause(cold, stalled):
     assert cut_short(response)["error"]["code"] == "cancelled"
 
 
+def test_h625_a_wait_for_memory_ends_at_the_deadline(cold, stalled):
+    """Together these would need more memory than a client may hold, and they make no progress."""
+    large = {"limit": 1_000_000, "min_separation": 1.0}
+    ahead = [stalled(cold, **large) for _ in range(2)]
+    error = cut_short(stalled(cold, **large, deadline_ms=3000))["error"]
+    assert error["code"] == "deadline_exceeded" and "of the node's memory" in error["message"]
+    assert len(requests.get(f"{cold.urls[0]}/v1/queries").json()["queries"]) >= len(ahead)
+
+
 def test_another_nodes_death_changes_nothing(lake, cold, tables, stalled):
     oracle = tables["l2"][1]
     request = {"vector": NEAREST, "limit": 3000, "min_separation": 4.0, "select": ["*"]}

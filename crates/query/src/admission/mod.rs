@@ -14,6 +14,7 @@ mod memory;
 pub mod meter;
 pub mod overtime;
 mod peaks;
+pub mod progress;
 mod slices;
 pub mod thread_clock;
 mod thread_shares;
@@ -41,7 +42,8 @@ use lakepin_sql::parsing_bytes;
 use lanes::{Lanes, RequestShape, expression_bytes, expressions};
 pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, MeterTotals};
-use peaks::{PeakTurn, Peaks};
+pub use peaks::PeakTurn;
+use peaks::Peaks;
 
 /// What the queries on a node may hold together.
 const MEMORY_BYTES: u64 = 1536 << 20;
@@ -183,23 +185,41 @@ impl Admission {
         self.memory.allowance(meter::priority(), purpose)
     }
 
-    /// Waits for the memory that it takes to parse a request's filters and words.
-    pub async fn reserve_to_plan(&self, request: &SearchRequest) -> Option<Reservation> {
+    /// Waits for the memory that it takes to parse a request's filters and words, until the `deadline`.
+    pub async fn reserve_to_plan(
+        &self,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<Option<Reservation>, QueryError> {
         if expression_bytes(request) <= SMALL_REQUEST_BYTES {
-            return None;
+            return Ok(None);
         }
         let needed = expressions(request).map(parsing_bytes).sum::<usize>();
-        Some(self.await_room(needed).await)
+        self.await_room(needed, deadline).await.map(Some)
     }
 
-    /// Waits for memory, which only a query that holds none may do.
-    pub async fn await_room(&self, bytes: usize) -> Reservation {
-        self.memory.reserve_first(meter::priority(), bytes as u64).await
+    /// Waits for memory until the `deadline`, which only a query that holds none may do.
+    pub async fn await_room(
+        &self,
+        bytes: usize,
+        deadline: Instant,
+    ) -> Result<Reservation, QueryError> {
+        let room = self.memory.reserve_first(meter::priority(), bytes as u64);
+        timeout_at(deadline, room).await.map_err(|_| no_room_in_time(bytes))
     }
 
-    /// Waits for the turn of long work that will come to need so many `bytes`.
-    pub async fn await_peak(&self, bytes: usize) -> Option<PeakTurn> {
-        self.peaks.await_turn(meter::priority().client, bytes as u64).await
+    /// Waits for the turn of long work that will come to need so many `bytes`, unless the work ahead of it makes no
+    /// progress for as long as `patience`.
+    pub async fn await_peak(
+        &self,
+        bytes: usize,
+        patience: Duration,
+    ) -> Result<Option<PeakTurn>, QueryError> {
+        tokio::select! {
+            biased;
+            turn = self.peaks.await_turn(meter::priority().client, bytes as u64) => Ok(turn),
+            () = self.peaks.progress.stalled(patience) => Err(no_room_in_time(bytes)),
+        }
     }
 
     /// Brings the gauges of the lanes up to date.
@@ -218,6 +238,13 @@ impl Admission {
     pub fn is_busy(&self) -> bool {
         self.state.lock().gate.occupancy(Lane::Light).is_congested
     }
+}
+
+fn no_room_in_time(bytes: usize) -> QueryError {
+    ErrorCode::DeadlineExceeded.because(format!(
+        "the deadline passed while it waited for {} MiB of the node's memory: retry, or ask for less",
+        bytes.div_ceil(1 << 20)
+    ))
 }
 
 impl AdmissionState {
@@ -329,5 +356,24 @@ mod tests {
         drop((admitted.unwrap(), running));
         let left = admission.state.lock().gate.occupancy(Lane::Light);
         assert_eq!((left.running, left.waiting), (0, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn h625_a_wait_for_memory_lasts_only_while_the_work_ahead_makes_progress() {
+        let (admission, all) = (Admission::start(), MEMORY_BYTES as usize);
+        let (began, patience) = (Instant::now(), Duration::from_secs(5));
+        let _held = admission.await_room(all, began).await.unwrap();
+        let late = admission.await_room(all, began + patience).await.unwrap_err();
+        assert_eq!((late.code, began.elapsed()), (ErrorCode::DeadlineExceeded, patience));
+
+        let (ahead, began) = (admission.await_peak(all, patience).await.unwrap(), Instant::now());
+        let work = async {
+            for _ in 0..4 {
+                tokio::time::sleep(patience / 2).await;
+                ahead.as_ref().unwrap().progress.note();
+            }
+        };
+        let (turn, ()) = tokio::join!(admission.await_peak(all, patience), work);
+        assert_eq!((turn.is_err(), began.elapsed()), (true, 3 * patience));
     }
 }

@@ -12,17 +12,24 @@ use tokio::sync::oneshot;
 
 use super::ClientId;
 use super::memory::most_held;
+use super::progress::LastProgress;
 
 /// Work is small if this many such peaks fit.
 const SMALL_PEAKS: u64 = 32;
 
 /// The long work of a node.
-pub struct Peaks(Arc<Mutex<PeakLine>>);
+pub struct Peaks {
+    line: Arc<Mutex<PeakLine>>,
+    /// That of any work that has its turn.
+    pub progress: Arc<LastProgress>,
+}
 
 /// A place in the line or among the work under way, until it is dropped.
 pub struct PeakTurn {
     line: Arc<Mutex<PeakLine>>,
     number: u64,
+    /// Those who wait behind it count its progress as their own.
+    pub progress: Arc<LastProgress>,
 }
 
 struct PeakLine {
@@ -41,7 +48,8 @@ struct Peak {
 impl Peaks {
     /// For a pool of this size.
     pub fn new(pool_bytes: u64) -> Self {
-        Self(Arc::new(Mutex::new(PeakLine { pool_bytes, peaks: BTreeMap::new() })))
+        let line = Arc::new(Mutex::new(PeakLine { pool_bytes, peaks: BTreeMap::new() }));
+        Self { line, progress: Arc::default() }
     }
 
     /// Waits for the turn of work that will come to need so many `bytes`. It reserves no memory, and
@@ -49,7 +57,7 @@ impl Peaks {
     pub async fn await_turn(&self, client: ClientId, bytes: u64) -> Option<PeakTurn> {
         let (start, started) = oneshot::channel();
         let turn = {
-            let mut line = self.0.lock();
+            let mut line = self.line.lock();
             let most = most_held(line.pool_bytes);
             if bytes <= most / SMALL_PEAKS {
                 return None;
@@ -57,7 +65,7 @@ impl Peaks {
             let number = line.peaks.last_key_value().map_or(0, |(last, _)| last + 1);
             line.peaks.insert(number, Peak { client, bytes: bytes.min(most), start: Some(start) });
             line.start_what_fits();
-            PeakTurn { line: self.0.clone(), number }
+            PeakTurn { line: self.line.clone(), number, progress: self.progress.clone() }
         };
         _ = started.await;
         Some(turn)

@@ -383,9 +383,7 @@ impl QueryBatch {
         let (node, start) = (&*self.node, Instant::now());
         let progress = self.start.clone().with_staleness(self.first.staleness.ms());
         let deadline = deadline_of(request, start)?;
-        let late = |_| ErrorCode::DeadlineExceeded.because("no memory to plan it came in time");
-        let memory = timeout_at(deadline, node.admission.reserve_to_plan(request));
-        let _memory = memory.await.map_err(late)?;
+        let _memory = node.admission.reserve_to_plan(request, deadline).await?;
         let mut answer = loop {
             let mut latest = self.latest.lock().clone();
             let mut all = self.sides.lock().clone();

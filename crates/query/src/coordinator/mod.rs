@@ -293,7 +293,7 @@ impl Attempt {
         let staleness = source.staleness;
         let (earlier_ms, head_age_ms) = (progress.staleness_ms(), staleness.ms_at(time.start));
         let progress = progress.with_staleness(staleness.ms());
-        let memory = node.admission.reserve_to_plan(&request).await;
+        let memory = node.admission.reserve_to_plan(&request, time.end).await?;
         let searched = &source.read_as(request.reading.as_ref())?;
         let mut query =
             subqueries::planned(&node, searched, &request, &progress, time, &mut sides).await?;

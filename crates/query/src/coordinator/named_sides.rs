@@ -69,7 +69,7 @@ impl Named {
     ) -> Result<(), QueryError> {
         for sql in request.conditions().filter(|sql| may_read_a_table(sql)).collect_vec() {
             if !self.read.contains_key(sql) {
-                let _memory = node.admission.reserve_to_plan(request).await;
+                let _memory = node.admission.reserve_to_plan(request, prolonged(deadline)).await?;
                 let read = || planned_by(prolonged(deadline), || tables_of_subqueries(sql));
                 self.read.insert(sql.to_owned(), block_in_place(read)?);
             }

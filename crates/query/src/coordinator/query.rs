@@ -69,7 +69,7 @@ pub struct Subqueried {
     pub held: Vec<Side>,
     pub joins: Option<Joins>,
     /// Peers fetch them from here while the query runs.
-    pub lists: Vec<Arc<HeldList>>,
+    pub _lists: Vec<Arc<HeldList>>,
 }
 
 impl Subqueried {

@@ -85,7 +85,7 @@ pub async fn planned<'a>(
         sides.replace(then);
     }
     finder.traces.into_inner().into_iter().for_each(|it| query.dispatch.absorb(it));
-    query.subqueried = Subqueried { lists: finder.lists.into_inner(), joins, ..found };
+    query.subqueried = Subqueried { _lists: finder.lists.into_inner(), joins, ..found };
     query.tag = searched.tag.clone();
     Ok(query)
 }

@@ -205,7 +205,8 @@ impl MiningJob {
         // The reply may have begun under an earlier policy than the one that has judged the files.
         self.sides.lock().check_right(&source.table.name)?;
         let Self { node, search, .. } = self;
-        let planning = node.admission.reserve_to_plan(search).await;
+        let planning =
+            node.admission.reserve_to_plan(search, Instant::now() + self.patience()).await?;
         let (progress, deadline) = (PagingProgress::default(), Instant::now() + self.patience());
         let time = Instant::now()..deadline;
         let mut sides = self.sides.lock().clone();
@@ -220,17 +221,11 @@ impl MiningJob {
         self.outlet.describe(&harvest::no_rows(&query, &plan, source.staleness, left_out).await?);
         // Only a query that holds no memory may wait for some.
         let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
-        let memory = async {
-            let peak = plan.peak_bytes(self.limit, &query.plan.ranking);
-            let turn = node.admission.await_peak(peak).await;
-            (turn, node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit)).await)
-        };
-        // The keys of its subqueries may take the room that it waits for.
-        let wait = if query.subqueried.lists.is_empty() { NO_DEADLINE } else { self.patience() };
-        let full =
-            |_| ErrorCode::Overloaded.because("no room for the hits beside the subqueries' keys");
-        let (turn, memory) = timeout_at(Instant::now() + wait, memory).await.map_err(full)?;
-        let steps = Steps::new(&query, &self.record, self.patience());
+        let peak = plan.peak_bytes(self.limit, &query.plan.ranking);
+        let turn = node.admission.await_peak(peak, self.patience()).await?;
+        let bytes = plan_bytes as usize + plan.bytes(self.limit);
+        let memory = node.admission.await_room(bytes, Instant::now() + self.patience()).await?;
+        let steps = Steps::new(&query, &self.record, self.patience(), turn);
         let harvest = match harvest {
             Some(harvest) => {
                 steps.run("example", harvest.relocate(&query)).await?;
@@ -252,7 +247,7 @@ impl MiningJob {
         let share = plan_bytes / memory.bytes().max(1) as f64;
         let _memory = memory.keep_share(share.min(1.0));
         // A slow reader must not keep others waiting.
-        drop(turn);
+        steps.end_turn();
         harvest.send(&steps, &plan, &self.outlet).await?;
         if search.explain {
             self.outlet.send_note("explain", &steps.explain()).await;

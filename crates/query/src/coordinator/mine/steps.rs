@@ -5,10 +5,12 @@ use std::time::Duration;
 use lakepin_segment::RowSet;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::NO_DEADLINE;
 use crate::activity::QueryRecord;
+use crate::admission::PeakTurn;
+use crate::admission::progress::LastProgress;
 use crate::api::{ErrorCode, Explain, Stage};
 use crate::coordinator::dispatch::Dispatch;
 use crate::coordinator::query::Query;
@@ -29,14 +31,26 @@ pub struct Steps<'a> {
     /// How long a step may go without progress.
     patience: Duration,
     began: Instant,
-    progressed: Mutex<Instant>,
+    progress: LastProgress,
+    /// Its place among the node's long work, while it has one.
+    turn: Mutex<Option<PeakTurn>>,
     explain: Mutex<Explain>,
 }
 
 impl<'a> Steps<'a> {
-    pub fn new(query: &'a Query<'a>, record: &'a QueryRecord, patience: Duration) -> Self {
-        let began = Instant::now();
-        Self { query, record, patience, began, progressed: began.into(), explain: Mutex::default() }
+    pub fn new(
+        query: &'a Query<'a>,
+        record: &'a QueryRecord,
+        patience: Duration,
+        turn: Option<PeakTurn>,
+    ) -> Self {
+        let (began, (progress, explain)) = (Instant::now(), Default::default());
+        Self { query, record, patience, began, progress, turn: turn.into(), explain }
+    }
+
+    /// Lets the long work behind it start.
+    pub fn end_turn(&self) {
+        self.turn.lock().take();
     }
 
     /// Runs `work` as one bulk query, once it has its turn.
@@ -51,7 +65,7 @@ impl<'a> Steps<'a> {
             let outcome = tokio::select! {
                 biased;
                 outcome = work => outcome,
-                () = self.stalled() => Err(ErrorCode::DeadlineExceeded
+                () = self.progress.stalled(self.patience) => Err(ErrorCode::DeadlineExceeded
                     .because(format!("the stage `{name}` made no progress for {} ms", self.patience.as_millis()))
                     .into()),
             };
@@ -116,14 +130,8 @@ impl<'a> Steps<'a> {
     }
 
     fn note_progress(&self) {
-        *self.progressed.lock() = Instant::now();
-    }
-
-    async fn stalled(&self) {
-        let due = || *self.progressed.lock() + self.patience;
-        while Instant::now() < due() {
-            sleep_until(due()).await;
-        }
+        self.progress.note();
+        self.turn.lock().iter().for_each(|turn| turn.progress.note());
     }
 
     /// Also lets go of what the query has noted of each call.
