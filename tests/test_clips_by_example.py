@@ -313,7 +313,7 @@ def test_python_exports_batches_and_the_command_give_the_same_clips(
 
 
 def test_b650_a_repeat_finds_clips_that_the_search_no_longer_gives(lake, service, table, tmp_path):
-    """The file is what a search might have given that missed some groups and some of their clips."""
+    """The file is that of a search which has missed some groups, and some clips of others."""
     frames, first = lakepin.Client(service.urls).table(TABLE), tmp_path / "first.parquet"
     frames.export(first, clips=BY_EPISODE, like=LIKE, limit=12, filter="force > 0.5")
     rows = pq.read_table(first)

@@ -150,8 +150,8 @@ impl CatalogConfig {
         choices.into_iter().map(Option::unwrap_or_default).collect()
     }
 
-    /// Reaches files that are no table's, with the operator's own settings and credentials.
-    pub fn storage(&self) -> Storage {
+    /// Has only the operator's own settings and credentials.
+    pub(crate) fn storage(&self) -> Storage {
         Storage::default().with_properties(&self.properties())
     }
 

@@ -30,7 +30,7 @@ pub use self::sql::{
     HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements, verify_pinned_certificate,
 };
 use crate::metadata::Refs;
-use crate::{Error, LoadedTable, Result, Risk, Table, TableName};
+use crate::{Error, LoadedTable, Result, Risk, Storage, Table, TableName};
 
 /// The longest that any call about one table takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
@@ -197,6 +197,19 @@ pub(crate) async fn connect(config: &CatalogConfig) -> Result<Arc<dyn Backend>> 
             return Err(Error::Config(format!("a catalog's URI starts with {schemes}")));
         }
     })
+}
+
+impl CatalogConfig {
+    /// Reaches files that are no table's as an index's files are reached: with the operator's settings, and those
+    /// that a REST catalog gives for all tables and for the `table` at hand. Only such a catalog is asked.
+    pub async fn storage_beside(&self, table: Option<&TableName>) -> Result<Storage> {
+        match self.uri.split([':', '+']).next() {
+            Some("http" | "https") => {
+                limited(rest::Rest::new(self)?.storage_beside(table), Error::Catalog).await
+            }
+            _ => Ok(self.storage()),
+        }
+    }
 }
 
 /// Gives `call` its time limit, after which it fails with the error that `late` makes.

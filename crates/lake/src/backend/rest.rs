@@ -140,6 +140,22 @@ impl Rest {
         Ok(Self { session, plain: Storage::default(), storages, have_tokens, accepted_at })
     }
 
+    /// See [`CatalogConfig::storage_beside`].
+    pub async fn storage_beside(&self, table: Option<&TableName>) -> Result<Storage> {
+        let Some(table) = table else {
+            return Ok(self.plain.with_properties(&self.session.server().await?.properties));
+        };
+        for name in table.readings() {
+            match self.load_briefly(&name).await {
+                Err(Error::NoSuchTable(_)) => {}
+                reply => {
+                    return Ok(self.storage(&name, &reply?).await?.preferring_own_credentials());
+                }
+            }
+        }
+        Err(Error::NoSuchTable(table.clone()))
+    }
+
     /// Restrictions, and a server that plans scans, may hide what a reader of the files would show.
     async fn check_nothing_is_hidden(&self, name: &TableName, reply: &TableReply) -> Result<()> {
         let for_all_tables = self.session.server().await?.properties.get(PLANNING_MODE);

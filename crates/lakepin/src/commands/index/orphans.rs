@@ -36,12 +36,15 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::Result<()> {
-    let named =
-        |folder: &String| (folder.trim_end_matches('/').to_owned(), settings.catalog.storage());
+    let of_tables = BTreeMap::from_iter(folders_of_tables(catalog).await?);
+    let elsewhere = settings.catalog.storage_beside(None).await?;
+    let named = |folder: &String| {
+        let folder = folder.trim_end_matches('/');
+        (folder.to_owned(), of_tables.get(folder).unwrap_or(&elsewhere).clone())
+    };
     let mut folders: BTreeMap<_, _> = args.folders.iter().map(named).collect();
     if folders.is_empty() {
-        folders.extend(settings.catalog.index_location.iter().map(named));
-        folders.extend(folders_of_tables(catalog).await?);
+        folders.extend(settings.catalog.index_location.iter().chain(of_tables.keys()).map(named));
     }
     let hint = "name a folder, such as s3://lake/robots/_lakepin";
     anyhow::ensure!(!folders.is_empty(), exit::usage(format!("the catalog has no table: {hint}")));

@@ -18,7 +18,7 @@ use tokio::task::block_in_place;
 
 use super::client::{ApiClient, BlockingBody};
 use super::output::{from_metadata, parquet_writer};
-use super::places::{Destination, Source};
+use super::places::{Destination, Places, Source};
 use super::record::ExportRecord;
 use super::repeat::{self, Comparison, Digest};
 use super::{KEEP_NEEDS_EXACT, keeping, may_be_kept, query, summary};
@@ -124,7 +124,7 @@ impl Args {
     }
 
     /// What the flags and their files ask for.
-    async fn order(&self, client: &mut ApiClient, settings: &Settings) -> anyhow::Result<Order> {
+    async fn order(&self, client: &mut ApiClient, places: Places<'_>) -> anyhow::Result<Order> {
         let (Self { table, query, .. }, mut repeated, mut expected) = (self, None, None);
         let (search, mining, chosen_sides) = match &self.repeat {
             None => {
@@ -134,7 +134,7 @@ impl Args {
                 (search, self.applied_to(mining)?, chosen_sides)
             }
             Some(file) => {
-                let source = Source::open(file, settings).await?;
+                let source = Source::open(file, places).await?;
                 let record = repeat::record_of(&source, true)?;
                 let earlier = record.mining.clone().unwrap_or_default();
                 let mining = self.applied_to(earlier.clone())?;
@@ -181,8 +181,9 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     ensure!(!args.query.allow_partial, exit::usage(is_whole));
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     args.query.find_tags(&client).await?;
-    let mut order = args.order(&mut client, settings).await?;
-    let (file, destination) = Destination::open_to_rewind(&args.output, args.retries, settings)?;
+    let places = Places { settings, table: &args.table };
+    let mut order = args.order(&mut client, places).await?;
+    let (file, destination) = Destination::open_to_rewind(&args.output, args.retries, places)?;
     if let Some(name) = &args.keep {
         order.keep(name, &mut client, settings).await?;
     }

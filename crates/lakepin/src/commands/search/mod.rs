@@ -38,7 +38,7 @@ use crate::settings::Settings;
 pub use client::ApiClient;
 use groups::GroupRows;
 use output::{Format, Output};
-use places::Source;
+use places::{Places, Source};
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
 const EXPORT_DEADLINE_MS: u64 = 60_000;
@@ -93,13 +93,14 @@ pub struct Args {
 pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     args.query.find_tags(&client).await?;
+    let places = Places { settings, table: &args.table };
     if args.follow {
-        let output = Output::create(args.format, None, args.retries, settings)?;
+        let output = Output::create(args.format, None, args.retries, places)?;
         return follow::run(args.query.request(&args.table)?, client, output).await;
     }
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query, &args.table)?;
-        let output = Output::create(args.format, args.output, args.retries, settings)?;
+        let output = Output::create(args.format, args.output, args.retries, places)?;
         if let Some(name) = args.keep.as_ref().filter(|_| !queries.is_empty()) {
             batch::snapshot_of(&queries, args.all)?;
             let (queries, catalog) = (queries.values_mut().collect(), settings.connect().await?);
@@ -109,7 +110,7 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
         return batch::run(queries, args.all, is_kept, columns, client, output).await;
     }
     let source = match &args.repeat {
-        Some(file) => Some(Source::open(file, settings).await?),
+        Some(file) => Some(Source::open(file, places).await?),
         None => None,
     };
     let (mut request, recorded, chosen_sides) = match &source {
@@ -132,7 +133,7 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     if let OutputExtent::Best(hits) = extent {
         request.limit = Some(hits.min(page_hits));
     }
-    let mut output = Output::create(args.format, args.output, args.retries, settings)?;
+    let mut output = Output::create(args.format, args.output, args.retries, places)?;
     let export = source.zip(recorded.and_then(|it| it.rows));
     if let Some((source, rows)) = &export {
         output.expect_rows(repeat::Comparison::new(source, *rows)?);

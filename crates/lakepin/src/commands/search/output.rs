@@ -25,12 +25,11 @@ use serde_json::value::RawValue;
 
 use super::csv::CsvText;
 use super::groups::GroupRows;
-use super::places::Destination;
+use super::places::{Destination, Places};
 use super::record::ExportRecord;
 use super::repeat::{Chosen, Comparison};
 use crate::exit;
 use crate::http::ARROW_STREAM;
-use crate::settings::Settings;
 
 const FOREIGN_ANSWER: &str = "the answer is not lakepin's";
 const OTHER_COLUMNS: &str =
@@ -90,7 +89,7 @@ impl Output {
         format: Option<Format>,
         path: Option<PathBuf>,
         retries: u32,
-        settings: &Settings,
+        places: Places,
     ) -> anyhow::Result<Self> {
         let extension = path.as_deref().and_then(Path::extension).map(OsStr::to_string_lossy);
         let format = match (format, extension) {
@@ -104,7 +103,7 @@ impl Output {
             ensure!(is_fit, exit::usage("Parquet needs --output or a pipe"));
             return Ok(Self::standard(format));
         };
-        let (file, destination) = Destination::open(&path, retries, settings)?;
+        let (file, destination) = Destination::open(&path, retries, places)?;
         let sink = BufWriter::new(Box::new(file) as Sink);
         Ok(Self { sink, destination: Some(destination), ..Self::standard(format) })
     }

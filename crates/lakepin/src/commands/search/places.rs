@@ -5,7 +5,7 @@ use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use lakepin_lake::Storage;
+use lakepin_lake::{Storage, TableName};
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
@@ -16,6 +16,24 @@ use crate::exit;
 use crate::settings::Settings;
 
 const DOWNLOAD_PART_BYTES: u64 = 32 << 20;
+
+/// What a command on one table knows of the places that it is given.
+#[derive(Clone, Copy)]
+pub struct Places<'a> {
+    pub settings: &'a Settings,
+    pub table: &'a TableName,
+}
+
+impl Places<'_> {
+    /// A `location` means the same store, with the same encryption, as it does to the table's indexers and nodes.
+    async fn storage_of(self, location: &str) -> anyhow::Result<Storage> {
+        if location.starts_with("file://") {
+            return Ok(Storage::default());
+        }
+        let storage = self.settings.catalog.storage_beside(Some(self.table)).await;
+        storage.context("cannot ask the catalog how its store is reached")
+    }
+}
 
 /// Where written bytes end up. Only a pipe gets any before they are [published](Self::publish).
 pub struct Destination {
@@ -32,14 +50,16 @@ enum Way {
 
 impl Destination {
     /// The file to write to, and the way from there to `path`.
-    pub fn open(path: &Path, retries: u32, settings: &Settings) -> anyhow::Result<(File, Self)> {
+    pub fn open(path: &Path, retries: u32, places: Places) -> anyhow::Result<(File, Self)> {
         let name = path.display().to_string();
         let open = || {
             let Some(location) = location_of(path) else {
                 let (file, draft) = DraftFile::open(path)?;
                 return anyhow::Ok((file, draft.map_or(Way::Direct, Way::Renamed)));
             };
-            let (storage, whole) = (settings.catalog.storage(), tempfile::tempfile()?);
+            let storage =
+                block_in_place(|| Handle::current().block_on(places.storage_of(location)))?;
+            let whole = tempfile::tempfile()?;
             storage.source(&location.into(), 0)?;
             Ok((whole.try_clone()?, Way::Uploaded { whole, storage, retries }))
         };
@@ -51,9 +71,9 @@ impl Destination {
     pub fn open_to_rewind(
         path: &Path,
         retries: u32,
-        settings: &Settings,
+        places: Places,
     ) -> anyhow::Result<(File, Self)> {
-        match Self::open(path, retries, settings)? {
+        match Self::open(path, retries, places)? {
             (pipe, Self { name, way: Way::Direct }) => {
                 let whole = tempfile::tempfile()?;
                 Ok((whole.try_clone()?, Self { name, way: Way::Copied { whole, pipe } }))
@@ -109,12 +129,12 @@ pub struct Source {
 }
 
 impl Source {
-    pub async fn open(given: &Path, settings: &Settings) -> anyhow::Result<Self> {
+    pub async fn open(given: &Path, places: Places<'_>) -> anyhow::Result<Self> {
         let name = given.display().to_string();
         let Some(location) = location_of(given) else {
             return Ok(Self { path: given.to_owned(), name, _download: None });
         };
-        let copy = download(&settings.catalog.storage(), location).await;
+        let copy = download(places, location).await;
         let copy = copy.with_context(|| format!("cannot read {name}"))?;
         Ok(Self { path: copy.path().to_owned(), name, _download: Some(copy) })
     }
@@ -124,7 +144,8 @@ impl Source {
     }
 }
 
-async fn download(storage: &Storage, location: &str) -> anyhow::Result<NamedTempFile> {
+async fn download(places: Places<'_>, location: &str) -> anyhow::Result<NamedTempFile> {
+    let storage = places.storage_of(location).await?;
     let size = storage.size(location).await?.context(exit::usage("there is no such file"))?;
     let mut copy = NamedTempFile::new()?;
     for start in (0..size).step_by(DOWNLOAD_PART_BYTES as usize) {
