@@ -113,3 +113,11 @@ def test_the_command_line_says_so_once(lake, service, table, tmp_path):
     ]:
         said = lake.lakepin(command, "robots.mixed", f"--url={service.urls[0]}", *flags).stderr
         assert said.count("left out: `pose`") == 1 and "in 27 of" in said
+
+
+def test_verify_searches_with_the_length_that_the_index_has(lake, service):
+    """B768."""
+    table = lake.create_table("left.halves", rows(0, [4, 3] * 500 + [3]))
+    service.index(table, "--vector=pose")
+    for seed in range(8):
+        lake.lakepin("verify", "left.halves", f"--seed={seed}")

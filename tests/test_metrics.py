@@ -98,3 +98,17 @@ def test_each_clients_cost_is_counted_and_the_names_are_bounded(lake):
         # The harness has asked from its address, so 497 names were left.
         eventually(lambda: [of("queries")[it] for it in (ada, "others")] == [4, 103])
         assert [len(of(it)) for it in ("queries", "cpu_microseconds", "store_bytes")] == [501] * 3
+
+
+def test_names_that_differ_by_a_backslash_are_two_series(lake):
+    """B656."""
+    table = lake.create_table("robots.named", frames(0, 10))
+    with Service(lake, nodes=1) as service:
+        service.index(table, *FRAME_INDEX)
+        for name in [r"a\b", r"a\\b"]:
+            service.http.headers["X-Lakepin-Client"] = name
+            service.search(table)
+        series = [
+            rf'lakepin_client_queries_total{{client="name a{it}b"}}' for it in [r"\\", r"\\\\"]
+        ]
+        eventually(lambda: [metrics(service).get(it) for it in series] == [1, 1])

@@ -10,4 +10,4 @@
 
 **Fix.** One was begun for the first, and was not finished.
 
-**Test.** There is none.
+**Test.** `test_a_head_keeps_its_column_across_an_unseen_change_of_type` in `tests/changes/test_lookalikes.py` shows the third, and is expected to fail.

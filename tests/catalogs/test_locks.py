@@ -11,7 +11,7 @@ from threading import Barrier, Event, Lock
 
 import pytest
 import sqlalchemy
-from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
+from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames, known_bug
 from harness.outside import postgres
 from harness.processes import free_ports
 from harness.relay import Cut, Relay
@@ -139,6 +139,13 @@ def test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed(
         command.kill()
     (left,) = [lock for lock, agent in list(metastore.locks.items()) if "command" in agent]
     eventually(lambda: left not in metastore.locks, timeout=45)
+
+
+def test_a_killed_command_leaves_no_hive_lock_while_no_indexer_runs(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    assert signal_a_commit(own_lake, signal.SIGKILL) == -signal.SIGKILL
+    with known_bug("H7", "^AssertionError"):
+        assert not metastore.locks
 
 
 def start_creating(lake, uri):

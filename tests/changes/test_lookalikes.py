@@ -384,3 +384,20 @@ def test_an_unseen_rollback_to_an_unreadable_column_stops_nothing_else(own_servi
     with known_bug("H137", "index_behind: .* does not fit the table"):
         service.catch_up(table)
     assert service.search(table, select=["frame_id"], count=True)["count"] == 4
+
+
+def test_a_head_keeps_its_column_across_an_unseen_change_of_type(own_service):
+    service, rows = own_service(nodes=1), labelled(["a", "b"])
+    table = service.lake.create_table("robots.frames", rows[:0])
+    table.add_files([write_plain(service.lake, table, rows)])
+    service.index(table, "--filter=frame_id,label")
+    stop(service.indexers[0])
+    head = {"exact": append_label(table.refresh(), 2, "c")}
+    table.update_schema().delete_column("label").commit()
+    table.update_schema().add_column("label", FloatType()).commit()
+    service.start_indexer(0)
+    service.catch_up(table)
+    request = {"select": ["frame_id"], "snapshot": head, "filter": "label = 'c'"}
+    eventually(lambda: outcome(service, table, **request) != "index_behind")
+    with known_bug("B225", "`label` is not a filter column"):
+        assert len(service.search(table, **request)["hits"]) == 1

@@ -41,6 +41,8 @@ impl Totals {
     pub fn record(&self) {
         let named = self.named.iter().map(|(client, (usage, _))| (client.clone(), usage));
         for (client, usage) in named.chain([(OTHERS.into(), &self.others)]) {
+            // The exporter takes two backslashes for one that is escaped already.
+            let client = client.replace('\\', r"\\");
             let (label, cpu_us) = ([("client", client)], (usage.cpu_ms * 1e3) as u64);
             counter!("lakepin_client_queries_total", &label).absolute(usage.queries);
             counter!("lakepin_client_cpu_microseconds_total", &label).absolute(cpu_us);

@@ -47,18 +47,18 @@ pub fn labels(root: &Root) -> Vec<NestedFieldRef> {
     root.snapshot_schema.as_struct().fields().iter().filter(is_label).cloned().collect()
 }
 
-/// So many queries of each kind, as far as the table's rows and labels allow.
+/// So many queries of each kind, as far as the table's rows and labels allow. Only vectors of the index's
+/// `dimensions` can be searched.
 pub fn probes(
     examples: Examples,
+    dimensions: Option<usize>,
     labels: &[NestedFieldRef],
     count: usize,
     seed: u64,
 ) -> anyhow::Result<Vec<ProbeQuery>> {
     let Examples { mut ordinary, mut outlying } = examples;
-    let lengths = ordinary.iter().map(|example| example.vector.len()).counts();
-    let usual_length = lengths.into_iter().max_by_key(|(length, count)| (*count, *length));
     for examples in [&mut ordinary, &mut outlying] {
-        examples.retain(|example| usual_length.is_some_and(|(it, _)| it == example.vector.len()));
+        examples.retain(|example| dimensions == Some(example.vector.len()));
     }
 
     let mut probes = Vec::new();

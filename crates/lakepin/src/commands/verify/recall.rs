@@ -87,7 +87,8 @@ pub async fn measure(
             metric: column.metric,
         });
         let examples = survey::examples(&rows, queries, seed).await?;
-        let mut probes = probes::probes(examples, &labels, queries, seed)?;
+        let dimensions = root.dimensions.get(&column.field).copied();
+        let mut probes = probes::probes(examples, dimensions, &labels, queries, seed)?;
         probes.extend(at_new_rows(version, column.field, &rows.projection, queries, seed).await?);
         let probes: Arc<[ProbeQuery]> = probes.into();
         let searches = stream::iter(probes.iter())

@@ -1,0 +1,212 @@
+"""Open bugs that make queries fail, wait or cost too much."""
+
+import os
+import re
+import time
+
+import pyarrow as pa
+import pytest
+from changes import writer
+from harness import Lake, Refused, Service, eventually, known_bug
+from harness.job import behind_rest
+from harness.lake import s3_settings
+from pyiceberg.exceptions import ForbiddenError
+from test_metrics import metrics
+
+JOIN = {"ep": {"table": "db.episodes", "on": ["id"]}}
+
+
+@pytest.fixture
+def lake(tmp_path):
+    with Lake(tmp_path, commits=False) as lake:
+        yield lake
+
+
+def rows(ids, picture_bytes=1):
+    return pa.table({"id": ids, "picture": [os.urandom(picture_bytes) for _ in ids]})
+
+
+def indexed(service, name, contents):
+    table = service.lake.create_table(name, contents)
+    service.index(table, "--filter=id")
+    return table
+
+
+def stop_indexer(service):
+    service.indexers[0].kill()
+    service.indexers[0].wait()
+
+
+def refusal(service, table, node=0, **request):
+    try:
+        service.search(table, node, **request)
+    except Refused as refused:
+        return str(refused)
+    return ""
+
+
+def test_a_query_for_the_head_can_be_repeated_after_the_expiry_of_a_joined_table(lake):
+    service = Service(lake, nodes=1)
+    frames = indexed(service, "db.frames", rows(range(10)))
+    episodes = indexed(service, "db.episodes", rows(range(2000), 1000))
+    stop_indexer(service)
+    episodes.overwrite(rows(range(2000), 1000))
+    writer.expire(episodes)
+    stale = {"deadline_ms": 3000, "select": ["id", "ep.picture"]}
+    with known_bug("H636", "snapshot_expired"):
+        assert "index_behind" in refusal(service, frames, join=JOIN, **stale)
+
+
+def test_one_node_checks_the_keys_of_a_joined_table(lake):
+    service = Service(lake, nodes=2)
+    frames = indexed(service, "db.frames", rows(range(10)))
+    indexed(service, "db.episodes", rows(range(100)))
+    request = {"join": JOIN, "select": ["ep.id"], "explain": True}
+
+    def rounds(node):
+        return len(service.search(frames, node, **request)["explain"]["stages"])
+
+    first, again, elsewhere = rounds(0), rounds(0), rounds(1)
+    assert again < first
+    with known_bug("B657", "^AssertionError"):
+        assert elsewhere == again
+
+
+def test_a_second_repair_does_not_wait_for_a_walk_through_all_snapshots(lake):
+    service = Service(lake, nodes=1, indexers=0, disk="0")
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    table = indexed(service, "db.frames", rows([0]))
+
+    def written_for(files):
+        before = set(lake.objects.rglob("objects/*"))
+        writer.commit(table, files, is_fast=True)
+        service.catch_up(table)
+        return set(lake.objects.rglob("objects/*")) - before
+
+    def repair(objects, id):
+        # The largest holds the rows' fingerprints, which no query reads.
+        segment = sorted(objects, key=lambda it: it.stat().st_size)[-2]
+        segment.write_bytes(os.urandom(segment.stat().st_size))
+        service.restart_node(0)
+        eventually(lambda: "store_unavailable" in refusal(service, table, filter=f"id = {id}"))
+        eventually(lambda: not refusal(service, table, filter=f"id = {id}"), timeout=300)
+
+    old_roots = [it.name for _ in range(20) for it in written_for([])]
+    first, second = (
+        written_for([writer.data_file(table, rows(range(start, start + 60_000, 3)))])
+        for start in [1, 100_000]
+    )
+    slow = {"client": "indexer", "key": "|".join(old_roots)}
+    lake.store("reset")
+    lake.store("faults", [slow | {"fault": "stall", "stall_ms": 2000, "methods": ["GET"]}])
+    repair(first, 7)
+    repair(second, 100_003)
+    with known_bug("H634", "^AssertionError"):
+        assert len(lake.store_stats(**slow)["keys"]) < 20
+
+
+def test_a_file_that_cannot_be_read_yet_costs_no_second_read_of_the_others(lake):
+    service = Service(lake, nodes=1, indexers=0)
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    table = indexed(service, "db.frames", rows([0]))
+
+    def reads_of_the_first(failures):
+        files = [writer.data_file(table, rows(range(1000))) for _ in range(4)]
+        first, *_, last = (it.file_path.rpartition("/")[2] for it in files)
+        lake.store("faults", [{"fault": "forbidden", "key": last, "times": failures}])
+        writer.commit(table, files)
+        service.catch_up(table)
+        return lake.store_stats(client="indexer", key=first)["requests"]
+
+    usual, beside_a_failure = reads_of_the_first(0), reads_of_the_first(3)
+    with known_bug("H73", "^AssertionError"):
+        assert beside_a_failure <= usual
+
+
+def test_skipped_upserts_cost_the_same_however_many_came_before(lake):
+    service = Service(lake, nodes=1)
+
+    def requests_a_snapshot(name, commits):
+        table = indexed(service, name, rows(range(1000)))
+        stop_indexer(service)
+        skipped = []
+        for id in range(commits):
+            files = [writer.data_file(table, rows([id])), writer.equality_deletes(table, id=[id])]
+            skipped.append(writer.commit(table, files, is_fast=True))
+        service.start_indexer(0, AWS_ACCESS_KEY_ID=name)
+        for id in skipped:
+            eventually(lambda id=id: not refusal(service, table, snapshot={"exact": str(id)}))
+        return lake.store_stats(client=name)["requests"] / commits
+
+    few, many = requests_a_snapshot("db.few", 10), requests_a_snapshot("db.many", 50)
+    with known_bug("H637", "^AssertionError"):
+        assert many < 1.5 * few
+
+
+def test_a_closed_table_under_its_old_name_does_not_stop_a_renamed_one(lake):
+    with behind_rest(lake) as rest:
+        table = lake.create_table("db.frames", rows([1]))
+        lake.lakepin("index", "create", "db.frames", "--filter=id")
+        lake.catalog.rename_table(table.name(), "db.archive")
+        lake.create_table("db.frames", rows([2]))
+        answer = rest.answer
+
+        def closed(method, target, *others):
+            if re.search(r"/tables/frames\b", target):
+                raise ForbiddenError("not yours")
+            return answer(method, target, *others)
+
+        rest.answer = closed
+        with known_bug("H760", "not yours"):
+            lake.lakepin("index", "bind", "db.archive")
+
+
+def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):
+    def keys(name, life_s):
+        expiry = str(int(1000 * (time.time() + life_s)))
+        temporary = {"s3.session-token": "t", "s3.session-token-expires-at-ms": expiry}
+        return s3_settings(lake.endpoint, name) | temporary
+
+    with behind_rest(lake, vended=keys("first", 0)) as rest:
+        # Without a disk, it reads a data file only for a query.
+        service = Service(lake, nodes=1, disk="0")
+        table = indexed(service, "db.frames", rows(range(2000), 1000))
+        service.search(table, filter="id = 0", select=["id"])
+        rest.vended = keys("second", 3600)
+        service.search(table, limit=0, select=[], max_staleness_ms=0)
+        stop_indexer(service)
+        rest.is_open = False
+        lake.store("faults", [{"fault": "forbidden", "client": "first"}])
+        with known_bug("H761", "Refused"):
+            service.search(table, filter="id = 1999", select=["picture"], deadline_ms=5000)
+
+
+def test_a_survivor_answers_when_all_owners_are_dead(lake):
+    service = Service(lake, nodes=12, memory="32MiB", disk="32MiB", LAKEPIN_THREADS="1")
+    table = lake.create_table("db.frames", rows(range(4000)))
+    service.index(table, "--filter=id", "--max-segment-rows=100")
+    eventually(lambda: metrics(service)["lakepin_cluster_members"] == 12)
+    eventually(lambda: service.search(table, 0, filter="id % 2 = 0", count=True)["count"] == 2000)
+    for node in range(1, 12):
+        service.nodes[node].kill()
+    for node in range(1, 12):
+        service.nodes[node].wait()
+    with known_bug("H763", "node_unavailable"):
+        assert service.search(table, 0, filter="id % 3 = 0", count=True)["count"] == 1334
+
+
+def test_a_killed_node_keeps_its_disk(lake):
+    service = Service(lake, nodes=0)
+    table = lake.create_table("db.frames", rows(range(200_000)))
+    lake.lakepin("index", "create", "db.frames", "--filter=id,picture", "--wait")
+    service = Service(lake, nodes=1, indexers=0, AWS_ACCESS_KEY_ID="node")
+
+    def bytes_read():
+        service.catch_up(table)
+        service.search(table, facets=["picture"], filter="id % 2 = 0", limit=0)
+        return lake.store_stats(client="node", key="/objects/")["bytes_read"]
+
+    first = bytes_read()
+    service.restart_node(0)
+    with known_bug("B765", "^AssertionError"):
+        assert bytes_read() < 1.5 * first
