@@ -123,6 +123,31 @@ def test_a_file_that_cannot_be_read_yet_costs_no_second_read_of_the_others(lake)
         assert beside_a_failure <= usual
 
 
+def test_a_first_indexing_keeps_its_work_when_a_file_expires(lake):
+    table = lake.create_table("db.frames", rows([0])[:0])
+    lost, *others, late = (f"{table.location()}/data/{at:02}.parquet" for at in range(25))
+
+    def add(*locations):
+        writer.commit(table, [writer.data_file(table, rows(range(400)), it) for it in locations])
+
+    def reads(location):
+        return lake.store_stats(client="indexer", key=location[-16:])["requests"]
+
+    add(lost, *others)
+    lake.store("faults", [{"fault": "unavailable", "client": "indexer", "key": lost[-16:]}])
+    service = Service(lake, nodes=1, indexers=0)
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    lake.lakepin("index", "create", "db.frames", "--filter=id", "--max-segment-rows=3200")
+    eventually(lambda: sum(reads(it) > 0 for it in others) >= 12)
+    writer.commit(table, remove=[lost])
+    writer.expire(table)
+    lake.store("faults", [])
+    add(late)
+    service.catch_up(table)
+    with known_bug("H769", "^AssertionError"):
+        assert sum(reads(it) > reads(late) for it in others) < 8
+
+
 def test_skipped_upserts_cost_the_same_however_many_came_before(lake):
     service = Service(lake, nodes=1)
 
