@@ -5,7 +5,7 @@ import uuid
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, Oracle, Service, eventually, frames
+from harness import FRAME_INDEX, Oracle, Refused, Service, eventually, frames
 from harness.queries import FILTERS, TEXTS
 
 ROWS, SEGMENT_ROWS = 12_000, 60
@@ -109,6 +109,28 @@ def test_a_query_visits_few_segments(service, table, request_, most):
     Oracle.of(table).check(request_, answer)
     explain = answer["explain"]
     assert explain["segments"] >= 200 and explain["segments_visited"] <= most
+
+
+@pytest.mark.parametrize(
+    "request_",
+    [
+        {"text": {"query": "scene31"}},
+        {"text": {"query": "scene31"}, "allow_partial": True},
+        {"text": {"query": "scene31"}, "order_by": "force", "count": True},
+    ],
+)
+@pytest.mark.own_cores(2)
+def test_a_late_directory_is_not_replaced_by_all_segments(lake, table, request_):
+    """H623. The query ends in a stage that asks the runs, so it has asked no segment instead."""
+    with Service(lake, nodes=1, indexers=0, memory="0", disk="0", AWS_ACCESS_KEY_ID="late") as cold:
+        covered(cold, table)
+        stall = {"fault": "stall", "stall_ms": 10_000, "client": "^late$", "key": "/objects/"}
+        lake.store("faults", [stall])
+        try:
+            with pytest.raises(Refused, match=r"deadline_exceeded.*`(directory|words)`"):
+                cold.search(table, **request_, deadline_ms=1500)
+        finally:
+            lake.store("faults", [])
 
 
 def test_explain_counts_the_calls_and_the_cpu_time_of_each_stage(service, table):

@@ -1,7 +1,22 @@
-# H623: lateness makes more work
+# H623: lateness made more work
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** In an overload, `allow_partial` multiplies a query's calls, and a late directory its reads.
+## A late directory
+
+**How it showed.** On a slow store, a count of one key among 800 segments made about 940 reads in place of 12, and failed all the same.
+
+**Cause.** A query gave the directory half of its time, and then asked every segment instead. It did so too if a run's owner was full. BM25's statistics and ranking fell back in the same way, and so did vector searches with `allow_partial`.
+
+**Fix.** One function, `bypass_directory` in `crates/query/src/failure.rs`, decides for all of them. Segments answer in place of a directory that cannot be read, but never of one that is late or busy, which now has until the deadline.
+Its twin was the stage `addresses`. When that was late, a query forgot every segment's lowest address and so asked all that could win a tie. It now goes on with those that the node knows from the last version.
+
+**Cost.** If the store stalls on a run's file for a query's whole time while the segments are warm, the query now fails, also with `allow_partial`.
+
+**Test.** `test_a_late_directory_is_not_replaced_by_all_segments` in `tests/test_directory.py`.
+
+## `allow_partial`
+
+**How it showed.** In an overload, the median query made 197 calls in place of 4.
 
 It is open.

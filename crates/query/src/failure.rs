@@ -57,6 +57,11 @@ impl Failure {
         matches!(self, Self::Query(error) if error.code == ErrorCode::DeadlineExceeded)
     }
 
+    /// Whether nodes or the store were too busy or too slow, which more work would only make worse.
+    pub fn is_strain(&self) -> bool {
+        self.is_overload() || self.is_late()
+    }
+
     /// Whether it was refused as past a limit.
     pub fn is_too_large(&self) -> bool {
         matches!(self, Self::Query(error) if error.code == ErrorCode::TooLarge)
@@ -157,8 +162,14 @@ impl From<ArrowError> for Failure {
     }
 }
 
+/// Lets the segments answer in place of a directory that cannot be read, but not of one that is only late or busy.
+pub fn bypass_directory(failure: Failure) -> Result<()> {
+    note_directory_failure(&failure);
+    if failure.is_strain() || matches!(failure, Failure::Outgrown) { Err(failure) } else { Ok(()) }
+}
+
 /// Counts a failure to read a directory.
-pub fn note_directory_failure(failure: &Failure) {
+fn note_directory_failure(failure: &Failure) {
     if matches!(failure, Failure::Outgrown) {
         return;
     }

@@ -54,7 +54,7 @@ impl CellSearcher<'_> {
             }
         }
         let segments = if self.is_exact || matching.among.is_some() {
-            self.directory.segments_matching(&matching).await
+            self.directory.segments_matching(&matching).await?
         } else {
             self.directory
                 .steady_segments(matching.filter.as_ref(), matching.required_text())
@@ -170,12 +170,7 @@ impl CellSearcher<'_> {
         };
         let name = if search.inquiry.cells > 0 { "cells" } else { "marks" };
         let stripes = (0..directory.copies.len() as u32).collect_vec();
-        let is_needed = !self.dispatch.rules.may_skip;
-        match self
-            .dispatch
-            .gather_light::<Vec<StripeReport>>(name, is_needed, routes, &stripes, call)
-            .await
-        {
+        match self.dispatch.gather_light::<Vec<StripeReport>>(name, routes, &stripes, call).await {
             // In any other order, the hits could depend on who was asked.
             Ok(replies) => {
                 let reports = replies.into_iter().flat_map(|(asked, it)| asked.into_iter().zip(it));

@@ -2,7 +2,8 @@
 //!
 //! The search runs on the coordinator, which has every run's outline. The few blocks that it needs
 //! beyond those come from the runs' owners, and are kept in memory. A query that cannot read the directory
-//! goes on without it, unless its hits depend on which segments it asks.
+//! goes on without it, unless its hits depend on which segments it asks. One that finds it late or busy never
+//! does, since asking every segment instead would slow all the others.
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -14,24 +15,13 @@ use lakepin_segment::text::TextQuery;
 
 use super::dispatch::Dispatch;
 use crate::admission::meter;
-use crate::failure::{Failure, Result, note_directory_failure};
+use crate::failure::{Failure, Result, bypass_directory};
 use crate::mount::PartKind;
 use crate::protocol::{Call, Matching};
 
 /// To ask this many segments costs less than to wait for a block of the directory, or for a second
 /// round of calls, when nothing is cached.
 pub const FEW_SEGMENTS: u32 = 32;
-
-/// What a query does to get a block of the directory.
-#[derive(Clone, Copy, PartialEq)]
-enum Need {
-    /// It takes the block only from a cache.
-    IfWarm,
-    /// It waits for part of its time.
-    Wanted,
-    /// It waits until its deadline.
-    Needed,
-}
 
 /// One query's searches of the directory.
 #[derive(Clone, Copy)]
@@ -43,9 +33,9 @@ pub struct DirectoryLookup<'a> {
 
 impl DirectoryLookup<'_> {
     /// The segments that may have a row that is `matching`.
-    pub async fn segments_matching(self, matching: &Matching) -> RowSet {
+    pub async fn segments_matching(self, matching: &Matching) -> Result<RowSet> {
         match &matching.among {
-            Some(rows) => RowSet::from_sorted(rows.iter().map(|row| row.segment).dedup()),
+            Some(rows) => Ok(RowSet::from_sorted(rows.iter().map(|row| row.segment).dedup())),
             None => self.segments_with(matching.filter.as_ref(), matching.required_text()).await,
         }
     }
@@ -55,10 +45,10 @@ impl DirectoryLookup<'_> {
         self,
         filter: Option<&Predicate>,
         text: Option<&TextQuery>,
-    ) -> RowSet {
+    ) -> Result<RowSet> {
         match self.named_by(filter) {
-            Some(named) if named.len() <= FEW_SEGMENTS => named,
-            Some(named) => self.listed_with(filter, text).await.and(&named),
+            Some(named) if named.len() <= FEW_SEGMENTS => Ok(named),
+            Some(named) => Ok(self.listed_with(filter, text).await?.and(&named)),
             None => self.listed_with(filter, text).await,
         }
     }
@@ -72,21 +62,25 @@ impl DirectoryLookup<'_> {
         Some(RowSet::from_sorted(entries.filter(is_named).map(|(index, _)| index)))
     }
 
-    async fn listed_with(self, filter: Option<&Predicate>, text: Option<&TextQuery>) -> RowSet {
+    async fn listed_with(
+        self,
+        filter: Option<&Predicate>,
+        text: Option<&TextQuery>,
+    ) -> Result<RowSet> {
         let directory = &self.dispatch.version.directory;
         // Few segments are asked sooner than the store is.
         let search = |effort| {
             let may_match = move |it: &_| directory.may_match(it, filter, text, effort);
             self.consult(effort == Effort::Keys, may_match)
         };
-        let bounded = search(Effort::Bounds).await.unwrap_or_else(|| self.all_segments());
+        let bounded = search(Effort::Bounds).await?.unwrap_or_else(|| self.all_segments());
         let effort = match bounded.len() - directory.uncovered().len() {
-            0 | 1 => return bounded,
-            ..=FEW_SEGMENTS if filter.is_none() => return bounded,
+            0 | 1 => return Ok(bounded),
+            ..=FEW_SEGMENTS if filter.is_none() => return Ok(bounded),
             ..=FEW_SEGMENTS => Effort::Keys,
             _ => Effort::Everything,
         };
-        search(effort).await.unwrap_or(bounded)
+        Ok(search(effort).await?.unwrap_or(bounded))
     }
 
     /// The same for an approximate search, which chooses its way by the segments that it is given. So these
@@ -102,13 +96,13 @@ impl DirectoryLookup<'_> {
         if let Some(named) = self.named_by(filter) {
             return Ok(named);
         }
-        let Dispatch { version, rules, .. } = self.dispatch;
+        let version = self.dispatch.version;
         let found = async {
             let reopened = version.reopen_directory().await?;
             let directory = reopened.as_ref().unwrap_or(&version.directory);
-            let need = if rules.may_skip { Need::Wanted } else { Need::Needed };
-            let search =
-                |effort| self.search(need, move |it| directory.may_match(it, filter, text, effort));
+            let search = |effort| {
+                self.search(false, move |it| directory.may_match(it, filter, text, effort))
+            };
             let bounded = search(Effort::Bounds).await?;
             match bounded.len() - directory.uncovered().len() {
                 ..=FEW_SEGMENTS => Ok(bounded),
@@ -128,16 +122,17 @@ impl DirectoryLookup<'_> {
         self,
         if_warm: bool,
         search: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
-    ) -> Option<T> {
-        let found = self.search(if if_warm { Need::IfWarm } else { Need::Wanted }, search).await;
-        let failure = found.as_ref().err().filter(|it| !matches!(it, Failure::NotWarm));
-        failure.into_iter().for_each(note_directory_failure);
-        found.ok()
+    ) -> Result<Option<T>> {
+        match self.search(if_warm, search).await {
+            Ok(found) => Ok(Some(found)),
+            Err(Failure::NotWarm) => Ok(None),
+            Err(failure) => bypass_directory(failure).map(|()| None),
+        }
     }
 
     async fn search<T>(
         self,
-        need: Need,
+        if_warm: bool,
         search: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
         let reads = self.reads;
@@ -148,7 +143,7 @@ impl DirectoryLookup<'_> {
                 (patience.watch(|| search(reads)), reads.take_wanted())
             };
             match self.dispatch.node.compute(is_light, attempt).await {
-                (Err(Error::Pending), wanted) => self.fetch_from_runs(wanted, need).await?,
+                (Err(Error::Pending), wanted) => self.fetch_from_runs(wanted, if_warm).await?,
                 (Err(_), _) if meter::has_outgrown() => return Err(Failure::Outgrown),
                 (found, _) => return Ok(found?),
             }
@@ -158,7 +153,7 @@ impl DirectoryLookup<'_> {
     async fn fetch_from_runs(
         self,
         wanted: Vec<(lakepin_blocks::ObjectId, Block)>,
-        need: Need,
+        if_warm: bool,
     ) -> Result<()> {
         let runs = &self.dispatch.version.root.runs;
         let blocks_of = |run: u32| {
@@ -170,13 +165,11 @@ impl DirectoryLookup<'_> {
             version: self.dispatch.version.name.clone(),
             blocks: runs.iter().flat_map(|run| blocks_of(*run)).collect(),
             may_decline,
-            if_warm: need == Need::IfWarm,
+            if_warm,
         };
         let (routes, asked) = (self.dispatch.version.placement(PartKind::Run), asked.collect_vec());
-        let replies = self
-            .dispatch
-            .gather_light::<Vec<Bytes>>("directory", need == Need::Needed, &*routes, &asked, call)
-            .await?;
+        let replies =
+            self.dispatch.gather_light::<Vec<Bytes>>("directory", &*routes, &asked, call).await?;
         for (asked, stored) in replies {
             let blocks = asked.iter().flat_map(|run| blocks_of(*run)).collect_vec();
             if !blocks.iter().map(|it| it.2.len as usize).eq(stored.iter().map(Bytes::len)) {

@@ -21,7 +21,7 @@ use super::scatter::{Outcome, Resuming, StagePlan, scatter};
 use super::trace::Trace;
 use crate::admission::{Use, meter};
 use crate::api::Skipped;
-use crate::failure::{Failure, Result, note_directory_failure};
+use crate::failure::{Failure, Result, bypass_directory};
 use crate::mount::{PartKind, Version, View};
 use crate::node::Node;
 use crate::protocol::{Call, Matching, SegmentTask, Step};
@@ -133,29 +133,26 @@ impl<'a> Dispatch<'a> {
         self.gather(stage, &*routes, &segments.iter().collect_vec(), call, skip).await
     }
 
-    /// Like [`Self::gather`], for a stage that the query can do without, and so gives only part of its time.
-    pub fn gather_optional<T: DeserializeOwned + Send>(
-        &self,
-        name: &'static str,
-        routes: impl Routes,
-        items: &[u32],
-        call: impl Fn(&[u32], bool) -> Call,
-    ) -> impl Future<Output = Result<Vec<(Vec<u32>, T)>>> {
-        self.gather_light(name, false, routes, items, call)
-    }
-
-    /// The same, but it gets all of the time if it `is_needed`.
+    /// Like [`Self::gather`], for a light stage that skips nothing.
     pub fn gather_light<T: DeserializeOwned + Send>(
         &self,
         name: &'static str,
-        is_needed: bool,
         routes: impl Routes,
         items: &[u32],
         call: impl Fn(&[u32], bool) -> Call,
     ) -> impl Future<Output = Result<Vec<(Vec<u32>, T)>>> {
-        let now = Instant::now();
-        let half = now + self.deadline.saturating_duration_since(now) / 2;
-        let until = if is_needed { self.deadline } else { half };
+        self.gather_until(self.deadline, name, routes, items, call)
+    }
+
+    /// The same if it has time only `until` then.
+    pub fn gather_until<T: DeserializeOwned + Send>(
+        &self,
+        until: Instant,
+        name: &'static str,
+        routes: impl Routes,
+        items: &[u32],
+        call: impl Fn(&[u32], bool) -> Call,
+    ) -> impl Future<Output = Result<Vec<(Vec<u32>, T)>>> {
         let stage = StagePlan {
             name,
             cells: 0,
@@ -216,10 +213,9 @@ impl<'a> Dispatch<'a> {
     }
 
     /// Lets a vector search go on without a directory, if its answer may be partial. It may then find other hits.
-    /// Nodes that are too busy always end it, since asking every segment instead would only add to their load.
     pub fn skip_directory(&self, failure: Failure) -> Result<()> {
-        note_directory_failure(&failure);
-        if !self.rules.may_skip || failure.is_overload() || !self.may_go_on_after(&failure) {
+        bypass_directory(failure.clone())?;
+        if !self.rules.may_skip || !self.may_go_on_after(&failure) {
             return Err(failure);
         }
         self.skipped.lock().push(Skipped {

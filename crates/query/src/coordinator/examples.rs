@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_segment::filter::Pick;
 use lakepin_segment::vector::{Approximate, Metric};
@@ -155,9 +155,10 @@ impl ExampleFinder<'_> {
         filters: Vec<Pick>,
         field: i32,
     ) -> Result<Vec<Vec<Vec<Example>>>> {
-        let holders =
-            join_all(filters.iter().map(|like| self.directory.segments_with(like.filter(), None)))
-                .await;
+        let holders = try_join_all(
+            filters.iter().map(|like| self.directory.segments_with(like.filter(), None)),
+        )
+        .await?;
         let holders = RowSet::union(&holders);
         let find = async |reads_store| {
             let vectors = UsableVectors::of(&self.dispatch.version.root, field);

@@ -123,7 +123,7 @@ impl<'a> KeyFinder<'a> {
             return Ok(Vec::new());
         }
         let aside = Aside::new(self.node, &source.view, self.time.clone());
-        let segments = aside.directory().segments_matching(&matching).await;
+        let segments = aside.directory().segments_matching(&matching).await?;
         let replies = aside.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
         self.traces.lock().push(aside.dispatch.finish().0);
         Ok(replies.into_iter().map(|(_, reply)| reply).collect())

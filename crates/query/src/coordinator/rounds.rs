@@ -54,16 +54,16 @@ impl SegmentRounds<'_> {
         let segments = match segments.len() {
             // The directory would have to read blocks, and could spare only a few segments.
             ..=FEW_SEGMENTS if matching.filter.is_none() && matching.among.is_none() => segments,
-            _ => self.directory.segments_matching(matching).await.and(&segments),
+            _ => self.directory.segments_matching(matching).await?.and(&segments),
         };
         // Nothing bounds the hashes of a segment.
         if segments.len() <= FEW_SEGMENTS || matches!(order, Order::Sample { .. }) {
             return ask(segments, false, &mut ranked).await.map(|()| ranked);
         }
-        let (mut waiting, lowest) = tokio::join!(
+        let (mut waiting, lowest) = tokio::try_join!(
             self.bounds(&segments, matching, order, window.after.as_ref()),
             self.lowest_addresses(),
-        );
+        )?;
         waiting.sort_unstable_by(|(a, a_key), (b, b_key)| {
             compare(order, a_key.as_ref(), b_key.as_ref())
                 .then_with(|| lowest.rank(*a).cmp(&lowest.rank(*b)))
@@ -107,13 +107,13 @@ impl SegmentRounds<'_> {
         matching: &Matching,
         order: &Order,
         after: Option<&Place>,
-    ) -> Vec<BoundedSegment> {
+    ) -> Result<Vec<BoundedSegment>> {
         let directory = &self.dispatch.version.directory;
-        match (order, &matching.text) {
+        Ok(match (order, &matching.text) {
             (Order::Bm25(statistics), Some(text)) => {
                 let search = |reads: &_| directory.best_scores(reads, text, statistics, segments);
                 let mut scores =
-                    self.directory.consult(false, search).await.unwrap_or_default().into_iter();
+                    self.directory.consult(false, search).await?.unwrap_or_default().into_iter();
                 let mut next_key = || scores.next().filter(|it| it.is_finite()).map(SortKey::Score);
                 segments.iter().map(|segment| (segment, next_key())).collect()
             }
@@ -130,12 +130,13 @@ impl SegmentRounds<'_> {
                 segments.iter().filter_map(bound).collect()
             }
             _ => segments.iter().map(|segment| (segment, Some(SortKey::None))).collect(),
-        }
+        })
     }
 
     /// The lowest address in each segment, as far as the segments' owners can be reached. Only those
-    /// whose row maps are new to this node are asked, and they answer from their headers.
-    async fn lowest_addresses(self) -> Arc<LowestAddresses> {
+    /// whose row maps are new to this node are asked, and they answer from their headers. One that stalls
+    /// may have no row for the query, so this takes only half of its time.
+    async fn lowest_addresses(self) -> Result<Arc<LowestAddresses>> {
         let version = self.dispatch.version;
         let ask = async |segments: Vec<u32>| {
             let call = |segments: &[u32], may_decline| Call::LowestAddresses {
@@ -144,7 +145,8 @@ impl SegmentRounds<'_> {
                 may_decline,
             };
             let routes = version.placement(PartKind::Segment);
-            let replies = self.dispatch.gather_optional::<Vec<Option<Address>>>(
+            let replies = self.dispatch.gather_until::<Vec<Option<Address>>>(
+                self.dispatch.half_time(),
                 "addresses",
                 &*routes,
                 &segments,
@@ -156,7 +158,10 @@ impl SegmentRounds<'_> {
                 .flat_map(|(asked, it)| asked.into_iter().zip(it))
                 .collect())
         };
-        version.lowest_addresses(ask).await.unwrap_or_default()
+        match version.lowest_addresses(ask).await {
+            Err(failure) if !failure.is_overload() => version.known_lowest_addresses().await,
+            found => found,
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use lakepin_version::RunEntry;
 use serde::de::DeserializeOwned;
 
 use super::dispatch::Dispatch;
-use crate::failure::{Result, note_directory_failure};
+use crate::failure::{Result, bypass_directory};
 use crate::mount::{PartKind, Version};
 use crate::protocol::{Call, RunStep, RunTask};
 
@@ -46,12 +46,8 @@ pub async fn ask_runs<T: DeserializeOwned>(
         may_decline,
     };
     let routes = dispatch.version.placement(PartKind::Run);
-    let replies = dispatch.gather_optional::<Vec<Option<Bytes>>>(name, &*routes, &runs, call);
-    let replies = match replies.await {
-        // Asking all the segments instead would only add to the load.
-        Err(failure) if failure.is_overload() => return Err(failure),
-        replies => replies.inspect_err(note_directory_failure).unwrap_or_default(),
-    };
+    let replies = dispatch.gather_light::<Vec<Option<Bytes>>>(name, &*routes, &runs, call).await;
+    let replies = replies.or_else(|failure| bypass_directory(failure).map(|()| Vec::new()))?;
     let outcomes = replies.into_iter().flat_map(|(runs, found)| runs.into_iter().zip(found));
     let decode = |(run, found): (u32, Option<Bytes>)| {
         Some(from_bytes(&found?).map(|found| (steps[&run].clone(), found)))

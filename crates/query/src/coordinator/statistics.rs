@@ -110,7 +110,7 @@ impl WordCounter<'_> {
         };
         let kept = |statistic| cache.value(key_of(statistic))?.downcast::<SegmentStatistics>().ok();
         let kept = statistics.iter().map(|it| kept(it).unwrap_or_default()).collect_vec();
-        let counts = self.counts(matching, statistics).await;
+        let counts = self.counts(matching, statistics).await?;
         let unanswered = counts.iter().zip(&kept).flat_map(|(count, kept)| {
             count.missing.iter().filter(|segment| !kept.contains_key(&id_of(*segment)))
         });
@@ -150,7 +150,11 @@ impl WordCounter<'_> {
     }
 
     /// What the directory knows of each of `statistics`.
-    async fn counts(self, matching: &Matching, statistics: &[Statistic<'_>]) -> Vec<KnownCount> {
+    async fn counts(
+        self,
+        matching: &Matching,
+        statistics: &[Statistic<'_>],
+    ) -> Result<Vec<KnownCount>> {
         let (version, segments) =
             (self.dispatch.version, self.dispatch.version.root.segments.len() as u32);
         let search = |reads: &_| {
@@ -164,11 +168,11 @@ impl WordCounter<'_> {
             })
         };
         let counts = if segments > FEW_SEGMENTS {
-            self.directory.consult(false, search).await
+            self.directory.consult(false, search).await?
         } else {
             None
         };
         let nothing = || KnownCount { rows: 0, tokens: 0, missing: RowSet::all(segments) };
-        counts.unwrap_or_else(|| vec![nothing(); statistics.len()])
+        Ok(counts.unwrap_or_else(|| vec![nothing(); statistics.len()]))
     }
 }

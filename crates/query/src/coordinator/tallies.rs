@@ -52,7 +52,7 @@ impl TallyCollector<'_> {
             (kept.iter().flat_map(|it| it.iter().cloned()))
                 .partition(|share| share.segments.iter().all(|id| uncounted.contains_key(id)));
         shares.iter().flat_map(|share| &share.segments).for_each(|id| _ = uncounted.remove(id));
-        let matches = self.directory.segments_matching(&matching).await;
+        let matches = self.directory.segments_matching(&matching).await?;
         uncounted.retain(|_, segment| matches.contains(*segment));
         if uncounted.is_empty() {
             return Ok(shares);

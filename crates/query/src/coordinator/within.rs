@@ -161,7 +161,7 @@ impl WithinDistance<'_> {
             self.dispatch.ask::<Nearby>(fastrand::u64(..), &segments, matching.clone(), task).await
         };
         let share = ROWS_WITHIN / self.dispatch.version.placement(PartKind::Segment).width();
-        let replies = ask(self.directory.segments_matching(matching).await, share).await?;
+        let replies = ask(self.directory.segments_matching(matching).await?, share).await?;
         let rows: usize = replies.iter().map(|(_, nearby)| nearby.rows).sum();
         if rows > ROWS_WITHIN {
             let cause = format!(

@@ -48,7 +48,7 @@ impl WordRanking<'_> {
         let rounds = SegmentRounds { dispatch, directory };
         let in_rounds =
             |segments| rounds.first_in_rounds(session, segments, &matching, &order, &window);
-        let in_runs = self.segments_for_runs(&matching, &window).await;
+        let in_runs = self.segments_for_runs(&matching, &window).await?;
         let others =
             RowSet::all(self.dispatch.version.root.segments.len() as u32).and_not(&in_runs);
         let ((mut ranked, left), of_others) = tokio::try_join!(
@@ -61,16 +61,16 @@ impl WordRanking<'_> {
     }
 
     /// The segments whose runs are to be searched in their stead.
-    async fn segments_for_runs(self, matching: &Matching, window: &Window) -> RowSet {
+    async fn segments_for_runs(self, matching: &Matching, window: &Window) -> Result<RowSet> {
         let Matching { filter, text, among, .. } = matching;
         let seeks_few = among.is_some() || matches!(window.groups, GroupChoice::Only(_));
         if seeks_few || !text.as_ref().is_some_and(TextWindow::is_supported) {
-            return RowSet::empty();
+            return Ok(RowSet::empty());
         }
         let posted = self.dispatch.version.directory.with_postings();
-        let Some(filter) = filter else { return posted.clone() };
-        let possible = self.directory.segments_with(Some(filter), None).await.and(posted);
-        if possible.len() > FEW_SEGMENTS { possible } else { RowSet::empty() }
+        let Some(filter) = filter else { return Ok(posted.clone()) };
+        let possible = self.directory.segments_with(Some(filter), None).await?.and(posted);
+        Ok(if possible.len() > FEW_SEGMENTS { possible } else { RowSet::empty() })
     }
 
     /// What the runs find in `segments`, and the segments that they leave.

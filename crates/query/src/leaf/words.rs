@@ -12,7 +12,7 @@ use super::session::Session;
 use crate::admission::meter;
 use crate::api::ErrorCode;
 use crate::calls::reply;
-use crate::failure::{Failure, Result, note_directory_failure};
+use crate::failure::{Failure, Result, bypass_directory};
 use crate::mount::Version;
 use crate::protocol::{Cost, Place, RankedRow, Reply, RowId, RunStep, RunTask, SortKey};
 
@@ -45,12 +45,12 @@ impl Searcher {
             let session = Session::new(self);
             let found = match self.in_run(version, &session, step, query).await {
                 Err(_) if meter::has_outgrown() => return Err(Failure::Outgrown),
-                Err(failure) if failure.is_skippable() && !failure.is_overload() => {
+                Err(failure) => {
+                    bypass_directory(failure)?;
                     version.objects.note_damage(&session.reads);
-                    note_directory_failure(&failure);
                     None
                 }
-                found => found?.map(Bytes::from),
+                Ok(found) => found.map(Bytes::from),
             };
             Result::Ok((found, session.take_cost()))
         };

@@ -144,4 +144,10 @@ impl Version {
         };
         self.lowest_addresses.get_or_try_init(|| find).await.cloned()
     }
+
+    /// Only what an earlier version knew of them.
+    pub async fn known_lowest_addresses(&self) -> Result<Arc<LowestAddresses>> {
+        let earlier = self.objects.lowest_addresses.lock().clone();
+        Ok(Arc::new(earlier.of_next(&self.root.segments, async |_| Ok(Vec::new())).await?))
+    }
 }

@@ -110,7 +110,7 @@ impl GroupLister<'_> {
         matching: Matching,
         task: ClipTask,
     ) -> Result<Vec<T>> {
-        let segments = self.directory.segments_matching(&matching).await;
+        let segments = self.directory.segments_matching(&matching).await?;
         let task = SegmentTask::Clips(task);
         let replies = self.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
         Ok(replies.into_iter().map(|(_, reply)| reply).collect())

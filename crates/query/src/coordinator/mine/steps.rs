@@ -87,7 +87,7 @@ impl<'a> Steps<'a> {
         let step = async {
             let segments = match segments {
                 Some(segments) => segments,
-                None => query.directory().segments_matching(&matching).await,
+                None => self.patiently(|| query.directory().segments_matching(&matching)).await?,
             };
             let ask = || {
                 query.dispatch.ask::<Vec<T>>(

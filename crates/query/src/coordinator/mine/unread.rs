@@ -72,7 +72,7 @@ impl Unread {
         let ranked = query.plan.ranked_by_vector().for_aim(Some(aim));
         let matching = &quota.into_iter().fold(ranked, |ranked, quota| quota.narrowing(ranked));
         let sweep = aim.sweep();
-        let segments = &query.directory().segments_matching(matching).await;
+        let segments = &steps.patiently(|| query.directory().segments_matching(matching)).await?;
         let after = if let End::At(place) = self.end { Some(place) } else { None };
         let ask = |shares, until, most| {
             let (field, stretch) = (aim.column.field, MiningWindow { shares, after, until, most });
