@@ -58,20 +58,22 @@ def service_with_long_logs(lake, nodes):
     return service
 
 
-def greedy_queries(service):
+def greedy_queries(service, client="greedy"):
     queries = service.http.get(f"{service.urls[0]}/v1/queries").json()["queries"]
-    return [query for query in queries if query["client"] == "name greedy"]
+    return [query for query in queries if query["client"] == f"name {client}"]
 
 
-def send_greedily(service, requests):
+def send_greedily(service, requests, client="greedy"):
     """Leaves each of the `requests` under way on a connection of its own."""
     for number, request in enumerate(requests):
         connection = HTTPConnection(service.addresses[number % len(service.addresses)])
         service.lake.enter_context(closing(connection))
         body = json.dumps(request | {"count": True, "deadline_ms": 60_000})
-        headers = {"X-Lakepin-Client": "greedy"}
+        headers = {"X-Lakepin-Client": client}
         connection.request("POST", "/v1/tables/robots.logs/search", body, headers)
-    eventually(lambda: sum(bool(it["lane"]) for it in greedy_queries(service)) == len(requests))
+    eventually(
+        lambda: sum(bool(it["lane"]) for it in greedy_queries(service, client)) == len(requests)
+    )
 
 
 @pytest.mark.parametrize(
@@ -114,6 +116,18 @@ def test_one_clients_long_computations_leave_threads_for_anothers_heavy_query(tm
         for _ in range(20):
             assert service.search("robots.notes", facets=["id"])["hits"]
         assert len(greedy_queries(service)) == count
+
+
+@pytest.mark.own_cores(4)
+def test_a_few_clients_long_searches_do_not_shut_the_heavy_lane(tmp_path):
+    """H624."""
+    with Lake(tmp_path) as lake:
+        service, clients = service_with_long_logs(lake, nodes=1), ["a", "b", "c", "d"]
+        for client in clients:
+            send_greedily(service, [ENDLESS["like"] | {"select": [], "limit": 2000}], client)
+        for _ in range(20):
+            assert service.search("robots.notes", facets=["id"], deadline_ms=5000)["hits"]
+        assert all(greedy_queries(service, client) for client in clients)
 
 
 def service_with_short_table(lake, threads, memory):

@@ -14,7 +14,7 @@ use lakepin_segment::filter::{KeyList, KeyPage, ListName, NamedList};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
-use crate::admission::{Admission, Reservation, Use};
+use crate::admission::{Admission, Lane, Reservation, Use, meter};
 use crate::calls::Peers;
 use crate::failure::{Failure, Result};
 use crate::protocol::Call;
@@ -27,7 +27,24 @@ pub struct KeyLists {
     admission: Arc<Admission>,
     peers: Peers,
     in_use: Mutex<HashMap<ObjectId, Weak<HeldList>>>,
-    turns: Mutex<HashMap<ObjectId, Weak<tokio::sync::Mutex<()>>>>,
+    turns: Turns,
+}
+
+#[derive(Default)]
+struct Turns(Mutex<HashMap<(ObjectId, Lane), Weak<Turn>>>);
+type Turn = tokio::sync::Mutex<()>;
+
+impl Turns {
+    async fn take(&self, subject: ObjectId, lane: Lane) -> OwnedMutexGuard<()> {
+        let turn = {
+            let mut turns = self.0.lock();
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let turn = turns.get(&(subject, lane)).and_then(Weak::upgrade).unwrap_or_default();
+            turns.insert((subject, lane), Arc::downgrade(&turn));
+            turn
+        };
+        turn.lock_owned().await
+    }
 }
 
 /// A list that this node has for as long as this lasts.
@@ -39,19 +56,13 @@ pub struct HeldList {
 impl KeyLists {
     pub fn new(cache: Arc<NodeCache>, admission: Arc<Admission>, peers: Peers) -> Self {
         metrics::counter!(FETCHED_BYTES).increment(0);
-        Self { cache, admission, peers, in_use: Mutex::default(), turns: Mutex::default() }
+        Self { cache, admission, peers, in_use: Mutex::default(), turns: Turns::default() }
     }
 
-    /// Waits until nobody else makes what `subject` stands for, so that it is made once.
+    /// Waits until nobody else in the running task's lane makes what `subject` stands for, so that it is
+    /// made once. Work of another lane may get hardly any of the cores.
     pub async fn turn(&self, subject: ObjectId) -> OwnedMutexGuard<()> {
-        let turn = {
-            let mut turns = self.turns.lock();
-            turns.retain(|_, turn| turn.strong_count() > 0);
-            let turn = turns.get(&subject).and_then(Weak::upgrade).unwrap_or_default();
-            turns.insert(subject, Arc::downgrade(&turn));
-            turn
-        };
-        turn.lock_owned().await
+        self.turns.take(subject, meter::priority().lane).await
     }
 
     /// Names the `keys` that this node has found, and offers them to its peers.
@@ -141,5 +152,22 @@ impl KeyLists {
 
     fn keep_page(&self, list: ObjectId, number: u32, page: &Arc<KeyPage>) {
         self.cache.keep_value((list, number.into()), page.clone(), page.bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// H624.
+    #[test]
+    fn keys_are_made_once_in_a_lane_and_no_lane_waits_for_another() {
+        let (turns, keys) = (Turns::default(), ObjectId::random());
+        let take = |lane| turns.take(keys, lane).now_or_never();
+        let makers = [Lane::Bulk, Lane::Heavy, Lane::Light].map(take);
+        assert!(makers.iter().all(Option::is_some));
+        assert!(Lane::ALL.into_iter().all(|lane| take(lane).is_none()));
     }
 }

@@ -35,11 +35,17 @@ pub struct Lanes {
     by_shape: Cache<RequestShape, Duration>,
     /// Those that were the first of their shapes.
     new_by_client: Cache<ClientId, Duration>,
+    /// How long the last of each shape ran, if it was answered.
+    durations: Cache<RequestShape, Duration>,
 }
 
 impl Default for Lanes {
     fn default() -> Self {
-        Self { by_shape: Cache::new(SHAPES), new_by_client: Cache::new(SHAPES) }
+        Self {
+            by_shape: Cache::new(SHAPES),
+            new_by_client: Cache::new(SHAPES),
+            durations: Cache::new(SHAPES),
+        }
     }
 }
 
@@ -69,6 +75,17 @@ impl Lanes {
         match self.by_shape.get(&shape) {
             Some(piece) => piece > LONGEST_LIGHT_PIECE,
             None => self.new_by_client.get(&shape.client) > Some(2 * LONGEST_LIGHT_PIECE),
+        }
+    }
+
+    pub fn duration_of(&self, shape: RequestShape) -> Option<Duration> {
+        self.durations.get(&shape)
+    }
+
+    pub fn note_duration(&self, shape: RequestShape, duration: Option<Duration>) {
+        match duration {
+            Some(duration) => self.durations.insert(shape, duration),
+            None => drop(self.durations.remove(&shape)),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Shares a node among its clients, by what their queries cost.
 //!
 //! A query gets one of the [`lanes`], which with its client is the [`Priority`] that it keeps on every
-//! node. The [`Gate`] says when it may start. It then runs on the [`cores`] of its lane and reserves
+//! node. The [`line`] says when it may start. It then runs on the [`cores`] of its lane and reserves
 //! [`memory`] in its client's name. Its [`meter`] tells the gate what it took and what queues it met.
 //! A light query that runs into [`overtime`] starts again as a heavy one.
 
@@ -10,6 +10,7 @@ mod decoding;
 mod gauges;
 mod lag;
 mod lanes;
+mod line;
 mod memory;
 pub mod meter;
 pub mod overtime;
@@ -24,11 +25,11 @@ mod turns;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
-use lakepin_serving::admission::{Bill, Gate, QueryId, Refused, Timing};
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
+use lakepin_serving::admission::{QueryId, Timing};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -40,6 +41,7 @@ use gauges::Gauges;
 use lag::Lag;
 use lakepin_sql::parsing_bytes;
 use lanes::{Lanes, RequestShape, expression_bytes, expressions};
+use line::{Line, Waiter};
 pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, MeterTotals};
 pub use peaks::PeakTurn;
@@ -61,13 +63,7 @@ pub struct Admission {
     outgrown: Notify,
     /// By [`Lane`].
     gauges: [Gauges; 3],
-    state: Mutex<AdmissionState>,
-}
-
-struct AdmissionState {
-    gate: Gate,
-    next_id: QueryId,
-    waiting: HashMap<QueryId, oneshot::Sender<()>>,
+    line: Mutex<Line>,
 }
 
 /// One query that waits or runs.
@@ -93,8 +89,8 @@ enum Ending {
 impl Admission {
     pub fn start() -> Arc<Self> {
         let cores = Cores::new();
-        let (gate, waiting) = (Gate::new(cores.count), HashMap::default());
         Arc::new(Self {
+            line: Mutex::new(Line::new(cores.count)),
             cores,
             lag: Lag::default(),
             memory: Memory::new(MEMORY_BYTES),
@@ -102,7 +98,6 @@ impl Admission {
             lanes: Lanes::default(),
             outgrown: Notify::new(),
             gauges: Lane::ALL.map(Gauges::new),
-            state: Mutex::new(AdmissionState { gate, next_id: 0, waiting }),
         })
     }
 
@@ -138,19 +133,32 @@ impl Admission {
         meter: Arc<Meter>,
         until: Instant,
     ) -> Result<Ticket, QueryError> {
-        let (arrived, (admit, admitted)) = (Instant::now(), oneshot::channel());
+        let (arrived, (admit, mut admitted)) = (Instant::now(), oneshot::channel());
         let (priority, gauges) = (meter.priority, &self.gauges[meter.priority.lane as usize]);
-        let id = self.state.lock().arrive(priority, admit);
+        let patience = until - arrived;
+        let comparable = self.lanes.duration_of(shape).map_or(patience, |it| patience.min(2 * it));
+        let id =
+            self.line.lock().arrive(priority, Waiter { lane: priority.lane, comparable, admit });
         let (admission, _stage) = (self.clone(), meter.clone().enter(IN_LINE));
         let mut ticket = Ticket { admission, id, shape, meter, began: None, ending: Ending::Other };
-        let refusal = match timeout_at(until, admitted).await {
-            Ok(Ok(())) => None,
-            Ok(Err(_)) => {
+        // Those that run grow older, of which no arrival and no departure tells.
+        let mut look_at = if priority.lane == Lane::Light { until } else { arrived + comparable };
+        let outcome = loop {
+            match timeout_at(look_at, &mut admitted).await {
+                Ok(outcome) => break Some(outcome),
+                Err(_) => self.line.lock().admit_all(),
+            }
+            if look_at >= until {
+                break admitted.now_or_never();
+            }
+            look_at = until.min(Instant::now() + arrived.elapsed());
+        };
+        let refusal = match outcome {
+            Some(Ok(())) => None,
+            Some(Err(_)) => {
                 Some((&gauges.found_line_full, "this client already has its share of the line"))
             }
-            Err(_) => {
-                Some((&gauges.gave_up_in_line, "the query spent half of its deadline in line"))
-            }
+            None => Some((&gauges.gave_up_in_line, "the query spent half of its deadline in line")),
         };
         if let Some((refusals, cause)) = refusal {
             refusals.increment(1);
@@ -225,7 +233,7 @@ impl Admission {
     /// Brings the gauges of the lanes up to date.
     pub fn record_metrics(&self) {
         for lane in Lane::ALL {
-            self.gauges[lane as usize].show(self.state.lock().gate.occupancy(lane));
+            self.gauges[lane as usize].show(self.line.lock().occupancy(lane));
         }
     }
 
@@ -236,7 +244,7 @@ impl Admission {
 
     /// Whether this node's recent light queries found the cores full.
     pub fn is_busy(&self) -> bool {
-        self.state.lock().gate.occupancy(Lane::Light).is_congested
+        self.line.lock().occupancy(Lane::Light).is_congested
     }
 }
 
@@ -245,32 +253,6 @@ fn no_room_in_time(bytes: usize) -> QueryError {
         "the deadline passed while it waited for {} MiB of the node's memory: retry, or ask for less",
         bytes.div_ceil(1 << 20)
     ))
-}
-
-impl AdmissionState {
-    /// The way to `admit` a query is dropped if it is refused.
-    fn arrive(&mut self, priority: Priority, admit: oneshot::Sender<()>) -> QueryId {
-        self.next_id += 1;
-        self.waiting.insert(self.next_id, admit);
-        if let Err(Refused(id)) = self.gate.arrive(self.next_id, priority) {
-            self.waiting.remove(&id);
-        }
-        self.admit_all();
-        self.next_id
-    }
-
-    fn leave(&mut self, id: QueryId, bill: &Bill) {
-        self.waiting.remove(&id);
-        self.gate.leave(id, bill);
-        self.admit_all();
-    }
-
-    fn admit_all(&mut self) {
-        while let Some(id) = self.gate.admit() {
-            // If the query has just stopped waiting, its ticket is about to leave.
-            _ = self.waiting.remove(&id).map(|admit| admit.send(()));
-        }
-    }
 }
 
 impl Ticket {
@@ -329,16 +311,15 @@ impl Drop for Ticket {
             admission.outgrown.notify_waiters();
         }
         if self.began.is_some() {
+            admission.lanes.note_duration(self.shape, bill.is_answered.then_some(bill.took));
             admission.gauges[self.meter.priority.lane as usize].charge(&bill);
         }
-        admission.state.lock().leave(self.id, &bill);
+        admission.line.lock().leave(self.id, self.meter.priority.lane, &bill);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -354,7 +335,7 @@ mod tests {
         assert_eq!(asked_at.elapsed(), time / 2);
         let (admitted, _) = tokio::join!(biased; admit(), async { drop(running.pop()) });
         drop((admitted.unwrap(), running));
-        let left = admission.state.lock().gate.occupancy(Lane::Light);
+        let left = admission.line.lock().occupancy(Lane::Light);
         assert_eq!((left.running, left.waiting), (0, 0));
     }
 
@@ -375,5 +356,26 @@ mod tests {
         };
         let (turn, ()) = tokio::join!(admission.await_peak(all, patience), work);
         assert_eq!((turn.is_err(), began.elapsed()), (true, 3 * patience));
+    }
+
+    /// H624.
+    #[tokio::test(start_paused = true)]
+    async fn long_searches_keep_out_other_long_ones_but_no_short_query() {
+        let admission = Admission::start();
+        let request = SearchRequest { exact: true, ..SearchRequest::default() };
+        let admit = |client, seconds| {
+            let deadline = Instant::now() + Duration::from_secs(seconds);
+            admission.admit(ClientId(client), "db.t", &request, false, deadline, |_| ())
+        };
+        let long: Vec<_> = (1..).map_while(|it| admit(it, 60).now_or_never()?.ok()).collect();
+        let mut another = Box::pin(admit(100, 60));
+        assert!(long.len() == 4 && futures::poll!(&mut another).is_pending());
+
+        let first = admit(200, 5).await.unwrap();
+        first.run_here(tokio::time::sleep(Duration::from_millis(3)).map(Ok)).await.unwrap();
+        let next = admit(200, 60).now_or_never().expect("it is known to be short").unwrap();
+        assert!(admit(200, 60).now_or_never().is_none(), "one at a time goes ahead");
+        assert!(futures::poll!(&mut another).is_pending());
+        drop((next, long));
     }
 }

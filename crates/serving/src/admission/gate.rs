@@ -119,6 +119,20 @@ impl Gate {
         })
     }
 
+    /// The next query of `lane` that may start although the window is full, if its client runs nothing.
+    /// It does not wait for queries that take far longer than it will: given a query that waits,
+    /// `comparable` tells how many of the others run.
+    pub fn overtake(
+        &mut self,
+        lane: Lane,
+        comparable: impl Fn(QueryId) -> usize,
+    ) -> Option<QueryId> {
+        let line = &mut self.lines[lane as usize];
+        let mut idle = line.turns.iter().take_while(|turn| turn.running == 0);
+        let turn = *idle.find(|turn| comparable(turn.oldest) < line.window.size())?;
+        line.start(turn)
+    }
+
     /// Takes out a query that has ended or has stopped waiting.
     pub fn leave(&mut self, id: QueryId, bill: &Bill) {
         if let Some(Priority { client, lane }) = self.queries.remove(&id) {
@@ -201,11 +215,15 @@ impl LaneQueue {
 
     /// The lane `makes_way` if a more urgent one is congested.
     fn admit(&mut self, makes_way: bool) -> Option<QueryId> {
-        let &ClientTurn { oldest, client, .. } = self.turns.first()?;
+        let turn = *self.turns.first()?;
         let size =
             if makes_way { self.window.size_beside_congestion() } else { self.window.size() };
-        let has_room = self.running < size || self.has_spare_place(client, size);
-        if !has_room || self.running >= self.lane.most_running() {
+        (self.running < size || self.has_spare_place(turn.client, size))
+            .then(|| self.start(turn))?
+    }
+
+    fn start(&mut self, ClientTurn { oldest, client, .. }: ClientTurn) -> Option<QueryId> {
+        if self.running >= self.lane.most_running() {
             return None;
         }
         let next =
