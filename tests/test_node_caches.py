@@ -4,6 +4,8 @@ import itertools
 import resource
 import time
 
+import numpy as np
+import pyarrow as pa
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from test_metrics import metrics
 
@@ -105,3 +107,35 @@ def test_a_table_that_nobody_asks_about_gives_its_disk_to_one_in_use(tmp_path):
             return metrics(service)[READ] == before
 
         eventually(reads_nothing, timeout=60, every=0.5)
+
+
+def labels(first, count):
+    """Rows whose eight columns are narrow and do not compress."""
+    values = np.random.default_rng(first).integers(1 << 62, size=(8, count))
+    columns = {f"c{number}": column for number, column in enumerate(values)}
+    return pa.table({"id": np.arange(first, first + count), **columns})
+
+
+def test_a_full_disk_keeps_the_columns_that_have_room(tmp_path):
+    """H167. A file stays in the table, while the columns of replaced ones fill the disk."""
+    with Lake(tmp_path) as lake:
+        Service(lake, nodes=0)
+        table = lake.create_table("robots.labels", labels(0, 4_000))
+        (first_file,) = table.scan().plan_files()
+        lake.lakepin("index", "create", "robots.labels", "--filter=id", "--wait")
+        service = Service(lake, nodes=1, indexers=0, disk="12MiB", AWS_ACCESS_KEY_ID="node")
+
+        def bytes_read(task):
+            name = task.file.file_path.rpartition("/")[2]
+            return lake.store_stats(client="^node$", key=name)["bytes_read"]
+
+        def are_copied():
+            files = table.scan().plan_files()
+            return all(bytes_read(it) > 0.9 * it.file.file_size_in_bytes for it in files)
+
+        for first in range(20_000, 280_000, 20_000):
+            table.overwrite(labels(first, 20_000), "id >= 20000")
+            service.catch_up(table)
+            eventually(are_copied)
+        assert metrics(service)[DISK] > 0.9 * metrics(service)[CAPACITY]
+        assert bytes_read(first_file) <= first_file.file.file_size_in_bytes

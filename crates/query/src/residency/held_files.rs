@@ -10,6 +10,7 @@ use lakepin_serving::residency::{Holding, Role, Urgency, Want};
 use lakepin_version::SegmentEntry;
 
 use super::chore::{Chore, Copied, Missing};
+use super::claims::Released;
 use super::owned_files::{Measured, OwnedFiles};
 use crate::mount::{Version, View};
 use crate::protocol::{Selection, Stock};
@@ -24,6 +25,7 @@ const FILES_BEFORE_READY: usize = 1024;
 pub struct HeldFiles {
     /// Each with whether other nodes had them first.
     by_list: HashMap<ObjectId, (Arc<OwnedFiles>, bool)>,
+    released: Released,
     /// The columns that those were found for.
     found_for: Option<(Selection, bool)>,
     copied: Option<Copied>,
@@ -62,7 +64,6 @@ impl HeldFiles {
         let mut known = std::mem::take(&mut self.by_list);
         let measured = known.values().map(|(files, _)| files.measure()).collect_vec();
         self.bytes_per_row = bytes_per_row(&measured).unwrap_or(COLUMN_BYTES_PER_ROW);
-        self.is_short_of_room |= measured.iter().any(|it| it.has_overflowed);
         let is_short_of_room = self.is_short_of_room;
         self.copied = newest.projection(&columns).ok().map(|projection| Copied {
             projection,
@@ -72,7 +73,9 @@ impl HeldFiles {
         let found_for = Some((columns, is_short_of_room));
         if self.found_for != found_for {
             self.found_for = found_for;
-            known.clear();
+            for (files, _) in known.values_mut() {
+                std::mem::replace(files, files.anew()).release(&mut self.released);
+            }
         }
         let old_lists: Option<HashSet<_>> =
             leaving.map(|old| old.root.segments.iter().map(list_id).collect());
@@ -107,6 +110,7 @@ impl HeldFiles {
             });
             self.by_list.insert(id, (files, has_moved));
         }
+        known.values().for_each(|(files, _)| files.release(&mut self.released));
         self.wanted.sort_by_key(|wanted| wanted.role);
         let mut counted = HashSet::default();
         self.wanted.iter().flat_map(
@@ -160,9 +164,11 @@ impl HeldFiles {
                 let chore = Chore::MountPageMaps(files.clone(), unmounted);
                 missing.push(Missing { chore, urgency, delays_readiness });
             }
-            if let Some(count) =
-                files.protect_columns(for_columns, column_bytes, self.bytes_per_row)
-                && let Some(copied) = &self.copied
+            if let Some(count) = files.protect_columns(
+                (for_columns, column_bytes),
+                self.bytes_per_row,
+                &mut self.released,
+            ) && let Some(copied) = &self.copied
             {
                 let chore =
                     Chore::CopyColumns(files.clone(), count, Copied { can_wait, ..copied.clone() });
@@ -176,6 +182,8 @@ impl HeldFiles {
                 stocks.insert(segment, Stock::Whole);
             }
         }
+        self.wanted.iter().for_each(|it| it.files.take_over(&self.released));
+        self.released.end(self.wanted.iter().any(|it| !it.files.is_open()));
         stocks
     }
 }

@@ -4,6 +4,7 @@
 //! task, the reconciler, turns all of them into a plan and works towards it.
 
 mod chore;
+mod claims;
 mod cpu_usage;
 mod held_files;
 mod held_parts;

@@ -16,6 +16,7 @@ use lakepin_version::{FileEntry, SegmentEntry};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::claims::{Claim, Released};
 use super::sources::Sources;
 use crate::failure::Result;
 use crate::mount::{Files, Objects, OpenFile, Retainer};
@@ -46,6 +47,7 @@ pub struct OwnedFiles {
     held: Mutex<ListHoldings>,
 }
 
+#[derive(Clone)]
 struct OwnedList {
     files: Arc<Files>,
     /// Those of other segments included.
@@ -71,11 +73,16 @@ struct ListHoldings {
     sizes: Vec<Option<u64>>,
     /// Of the files that have a size.
     measured: Measured,
-    /// How many files' pages the disk evicts last, or none if that is out of date.
-    protected: Option<usize>,
+    /// One for each of the files whose columns have room. Absent until it is known how many do.
+    claims: Option<Vec<Option<Arc<Claim>>>>,
 }
 
 impl ListHoldings {
+    /// The place for the claim of a `file`, if its columns have room.
+    fn claim_of(&mut self, file: usize) -> Option<&mut Option<Arc<Claim>>> {
+        self.claims.as_mut()?.get_mut(file)
+    }
+
     /// Learns that the pages of a `file` with so many `rows` take at least so many `bytes`.
     fn note_size(&mut self, file: usize, rows: u64, bytes: u64) {
         let size = self.sizes[file].get_or_insert_with(|| {
@@ -92,8 +99,6 @@ impl ListHoldings {
 pub struct Measured {
     pub bytes: u64,
     pub rows: u64,
-    /// Whether a full disk has dropped those of some other rows.
-    pub has_overflowed: bool,
 }
 
 impl OwnedFiles {
@@ -115,6 +120,42 @@ impl OwnedFiles {
             held: Mutex::default(),
             segment,
         })
+    }
+
+    /// The same files, of which other columns are to be copied.
+    pub fn anew(&self) -> Arc<Self> {
+        let new = Self::new(&self.objects, self.segment.clone(), &self.shared_lists);
+        _ = self.list.get().map(|list| new.list.set(list.clone()));
+        new
+    }
+
+    /// Gives up the claims of all files.
+    pub fn release(&self, released: &mut Released) {
+        self.keep_claims(&mut self.held.lock(), 0, released);
+    }
+
+    /// Has the files that have room, and are yet to be copied, take over the claims that others have `released`.
+    pub fn take_over(&self, released: &Released) {
+        if released.is_empty() || !self.is_open() {
+            return;
+        }
+        let ListHoldings { claims, copied, .. } = &mut *self.held.lock();
+        for (file, claim) in claims.iter_mut().flatten().enumerate().skip(*copied) {
+            *claim = claim.take().or_else(|| released.of(self.key(file)));
+        }
+    }
+
+    /// Leaves a place for the claim of each of the first `count` files.
+    fn keep_claims(&self, held: &mut ListHoldings, count: usize, released: &mut Released) {
+        let claims = held.claims.get_or_insert_default();
+        for (file, claim) in claims.iter_mut().enumerate().skip(count) {
+            claim.take().into_iter().for_each(|claim| released.add(self.key(file), claim));
+        }
+        claims.resize(count, None);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.list.initialized()
     }
 
     /// How many files there are. For a segment of format 4 it says one, until they have been found.
@@ -160,10 +201,7 @@ impl OwnedFiles {
             match sizes.map(|bytes| (bytes > 0).then_some(bytes)).sum::<Option<u64>>() {
                 Some(bytes) => held.note_size(file, self.entry(file).file.rows, bytes),
                 None if read_at.elapsed() < WRITE_WAIT => held.unconfirmed.push((file, read_at)),
-                None => {
-                    (held.pages[file], held.copied) = (None, file.min(held.copied));
-                    held.measured.has_overflowed |= self.objects.ranges.cache.is_full();
-                }
+                None => (held.pages[file], held.copied) = (None, file.min(held.copied)),
             }
         }
         held.measured
@@ -188,7 +226,7 @@ impl OwnedFiles {
     /// Retains the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
     pub fn retain_page_maps(&self, bytes: u64) -> usize {
         self.held.lock().room_for_maps = bytes;
-        if !self.list.initialized() {
+        if !self.is_open() {
             return self.count();
         }
         let count =
@@ -239,11 +277,16 @@ impl OwnedFiles {
 
     /// Keeps on the disk the narrow columns that fit in the `granted` part of the `wanted` bytes.
     /// Returns the number of files that have room, unless all of them are copied.
-    pub fn protect_columns(&self, granted: u64, wanted: u64, bytes_per_row: f64) -> Option<usize> {
+    pub fn protect_columns(
+        &self,
+        (granted, wanted): (u64, u64),
+        bytes_per_row: f64,
+        released: &mut Released,
+    ) -> Option<usize> {
         if !self.are_worth_copying() {
             return None;
         }
-        if !self.list.initialized() {
+        if !self.is_open() {
             let has_room =
                 granted >= wanted && self.held.lock().room_for_maps >= self.page_map_bytes();
             return has_room.then(|| self.count());
@@ -252,13 +295,12 @@ impl OwnedFiles {
         let guess = |file| (self.entry(file).file.rows as f64 * bytes_per_row) as u64;
         let size = |file| held.sizes.get(file).copied().flatten().unwrap_or_else(|| guess(file));
         let count = self.fitting(granted, wanted, size).min(held.retainers.len());
-        if held.protected.replace(count) != Some(count) {
+        if held.claims.as_ref().map(Vec::len) != Some(count) {
             // The others may be evicted from now on, and so are looked for again when they have room.
             held.pages.iter_mut().skip(count).for_each(|pages| *pages = None);
             held.unconfirmed.retain(|(file, _)| *file < count);
             held.copied = held.copied.min(count);
-            let pages = held.pages.iter().take(count).flatten().flatten();
-            self.objects.ranges.cache.protect(self.id, pages.copied());
+            self.keep_claims(&mut held, count, released);
         }
         (held.copied < count).then_some(count)
     }
@@ -274,7 +316,8 @@ impl OwnedFiles {
     ) -> Result<()> {
         self.open_list(&sources, urgency).await?;
         let missing = {
-            let ListHoldings { pages, sizes, .. } = &mut *self.held.lock();
+            let ListHoldings { pages, sizes, claims, .. } = &mut *self.held.lock();
+            claims.get_or_insert_with(|| vec![None; count]);
             sizes.resize(sizes.len().max(count), None);
             pages.resize(pages.len().max(count), None);
             pages.iter().take(count).positions(Option::is_none).collect_vec()
@@ -294,6 +337,12 @@ impl OwnedFiles {
     ) -> Result<()> {
         let open = OpenFile::mount(&self.objects, self.entry(file)).await?;
         let pages = fetcher.narrow_pages(open.mapped(), projection);
+        let claim = Claim::new(&self.objects.ranges.cache, &pages);
+        // A later plan may have found that the file has no room, once it knew what the first ones take.
+        match self.held.lock().claim_of(file) {
+            Some(place) => *place = Some(claim.clone()),
+            None => return Ok(()),
+        }
         if pages.iter().any(|page| self.objects.ranges.cache.disk_room_of(*page) == 0) {
             turn_at_store.await;
         }
@@ -305,17 +354,22 @@ impl OwnedFiles {
         let bytes = pages.iter().map(room).sum();
         let held = &mut *self.held.lock();
         held.note_size(file, self.entry(file).file.rows, bytes);
+        let Some(place) = held.claim_of(file) else { return Ok(()) };
+        *place = Some(claim);
         if held.pages[file].replace(pages).is_none() {
             held.unconfirmed.push((file, Instant::now()));
         }
         held.copied += held.pages[held.copied..].iter().take_while(|pages| pages.is_some()).count();
-        held.protected = None;
         Ok(())
     }
 
     fn entry(&self, file: usize) -> &FileEntry {
         let list = &self.list.get().expect("files are numbered only once the list is open").files;
         &list.entries[list.entries.len() - 1 - file]
+    }
+
+    fn key(&self, file: usize) -> ObjectId {
+        OpenFile::mount_key(self.entry(file))
     }
 
     fn entries(&self) -> impl Iterator<Item = &FileEntry> {
@@ -329,12 +383,6 @@ impl OwnedFiles {
         }
         let fits = |file: &usize| room.checked_sub(size(*file)).map(|left| room = left).is_some();
         (0..self.count()).take_while(fits).count()
-    }
-}
-
-impl Drop for OwnedFiles {
-    fn drop(&mut self) {
-        self.objects.ranges.cache.protect(self.id, []);
     }
 }
 
