@@ -4,7 +4,7 @@
 //! the rows that are deleted from each. Its [`Storage`] reaches the files.
 //!
 //! From the bottom up, the layers are the crate for storage, `table` and `snapshot`, each kind of
-//! catalog's `backend`, the `loader`, the `discovery` of indexed tables, and `catalog`.
+//! catalog's `backend`, the `relay` of metadata files, the `loader`, the `discovery` of indexed tables, and `catalog`.
 
 mod abridge;
 mod backend;
@@ -14,6 +14,7 @@ mod discovery;
 mod loader;
 mod metadata;
 mod parsed;
+mod relay;
 mod risks;
 mod snapshot;
 mod table;
@@ -29,6 +30,7 @@ pub use lakepin_storage::{
     Revision, Storage, StoredFile, TableFolders, TableName, Windows, is_within, longest_store_wait,
     store_throttles,
 };
+pub use relay::{MetadataPeers, Patch, PatchRequest};
 pub use risks::Risk;
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::backend::{Backend, limited};
 use crate::parsed::ParsedFiles;
+use crate::relay::Relay;
 use crate::{Error, LoadedTable, Properties, Result, Risk, Storage, Table, TableName};
 
 /// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
@@ -25,6 +26,7 @@ pub(crate) struct Loader {
     open_risk: Option<Risk>,
     known: Mutex<HashMap<TableName, (LoadedTable, Table)>>,
     parsed: Arc<ParsedFiles>,
+    pub relay: Relay,
 }
 
 /// A table's state, and whether the loader has not had it before.
@@ -42,9 +44,18 @@ impl Loader {
         settings: &Properties,
     ) -> Self {
         let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
-        let (known, parsed) = Default::default();
+        let (known, parsed, relay) = Default::default();
         let open_risk = backend.risk_of_commits().filter(|risk| !risk.is_accepted_by(settings));
-        Self { backend, storages: storages.into(), plain, index_location, open_risk, known, parsed }
+        Self {
+            backend,
+            storages: storages.into(),
+            plain,
+            index_location,
+            open_risk,
+            known,
+            parsed,
+            relay,
+        }
     }
 
     pub fn has_quota(&self) -> bool {
@@ -95,11 +106,25 @@ impl Loader {
     /// Forgets all tables but these, which are sorted.
     pub fn keep_only(&self, tables: &[TableName]) {
         self.known.lock().retain(|name, _| tables.binary_search(name).is_ok());
+        self.relay.retain(|name| tables.binary_search(name).is_ok());
     }
 
     /// The table's present state, which is neither parsed nor kept.
     pub async fn fetch(&self, name: &TableName) -> Result<LoadedTable> {
-        limited(self.backend.load(name, self.known(name)), Error::Catalog).await
+        let (known, has_peers) = (self.known(name), self.relay.peers.get().is_some());
+        let load = async {
+            if let Some(known) = known.as_ref().filter(|_| has_peers)
+                && let Some(location) = self.backend.pointer(name).await?
+            {
+                let json = match location == known.location {
+                    true => known.json.clone(),
+                    false => self.relay.read(name, known, &location).await?,
+                };
+                return Ok(LoadedTable { location, json, ..known.clone() });
+            }
+            self.backend.load(name, known).await
+        };
+        limited(load, Error::Catalog).await
     }
 
     pub async fn remember(&self, name: &TableName, loaded: LoadedTable) -> Result<Remembered> {
@@ -119,7 +144,9 @@ impl Loader {
         } else {
             let parsed = tokio::task::spawn_blocking(parse).await;
             parsed.map_err(|lost| Error::unreadable(&loaded.location, lost))?
-        }?;
+        };
+        // A damaged file may be restored.
+        let table = table.inspect_err(|_| self.relay.retain(|other| other != name))?;
         self.known.lock().insert(name.clone(), (loaded, table.clone()));
         Ok(Remembered { table, is_new: true })
     }

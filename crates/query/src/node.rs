@@ -134,6 +134,9 @@ impl Node {
                 self.tables.links.end_turn(node);
                 Ok(reply(()))
             }
+            Call::MetadataFile(request) => {
+                Ok(reply(self.tables.links.catalog.patch_for(&request).await))
+            }
             Call::Observe { table, known, stand_in, is_used } => {
                 let table = self.tables.table_for_peer(&table).await?;
                 is_used.then(|| table.observer.uses.note_peers());

@@ -40,6 +40,8 @@ pub enum Call {
     BeginTurn { node: NodeId },
     /// Nothing. Another node may have its turn.
     EndTurn { node: NodeId },
+    /// An optional `Patch` that makes a table's metadata file of the caller's last.
+    MetadataFile(lakepin_lake::PatchRequest),
     /// A table's `SharedObservation`, once its newest root is not the `known` one or some time has passed, and
     /// the callee's [`Hint`]. The caller gives its own, and says whether its clients have lately used
     /// the table.

@@ -104,6 +104,11 @@ pub trait Backend: Send + Sync {
     /// The table's present state. An earlier one, if `known`, only saves work.
     async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable>;
 
+    /// The table's present metadata file, if the catalog only points at one and we read it ourselves.
+    async fn pointer(&self, _: &TableName) -> Result<Option<String>> {
+        Ok(None)
+    }
+
     /// The state of a table that is [restricted](Error::Restricted), only to learn where its files lie.
     async fn locate(&self, name: &TableName) -> Result<LoadedTable> {
         self.load(name, None).await

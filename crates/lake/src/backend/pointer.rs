@@ -344,6 +344,10 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         self.load_from(self.pointers.get(name).await?, name, known).await
     }
 
+    async fn pointer(&self, name: &TableName) -> Result<Option<String>> {
+        self.pointers.get(name).await?.ok_or_else(|| Error::NoSuchTable(name.clone())).map(Some)
+    }
+
     async fn commit(
         &self,
         name: &TableName,

@@ -15,7 +15,7 @@ pub use self::committing::Replan;
 use crate::backend::{self, Backend, CatalogConfig, Instance, limited, listing};
 use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
-use crate::{Error, Result, Table, TableName};
+use crate::{Error, MetadataPeers, Patch, PatchRequest, Result, Table, TableName};
 
 /// A connection to a catalog. It is cheap to clone, and every request has a time limit. It makes no commit
 /// unless it is [permitted](Self::permitting) to.
@@ -275,6 +275,16 @@ impl Catalog {
             }
         }
         Err(Error::NoSuchTable(name.clone()))
+    }
+
+    /// Has it and all its clones get tables' new metadata files from `peers`.
+    pub fn read_through(&self, peers: impl MetadataPeers + 'static) {
+        _ = self.loader.relay.peers.set(Box::new(peers));
+    }
+
+    /// What a process that [reads through](Self::read_through) this one asks for. None if it is to read the store.
+    pub async fn patch_for(&self, request: &PatchRequest) -> Option<Patch> {
+        self.loader.relay.patch_for(request, &self.loader.known(&request.table)?).await
     }
 
     /// `table`, or another state of it, such that no writer can still overwrite the commits that it shows.

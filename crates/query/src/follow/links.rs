@@ -78,6 +78,7 @@ impl Turns {
 impl Links {
     pub fn new(catalog: Catalog, peers: Peers) -> Self {
         let (addresses, turns, hanging_up) = Default::default();
+        catalog.read_through(peers.clone());
         Self { catalog, peers, addresses, turns, hanging_up }
     }
 
