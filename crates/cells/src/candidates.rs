@@ -46,9 +46,8 @@ impl Stripe<'_> {
             let mut aim = marking.aim(self.number, probe.direction.values());
             for (own, marks) in marked.iter().zip(agreeing(&marked, &mut aim, probe, &mut probed)) {
                 let sifted = SiftedMarks::of(&marks, own.matches, probe.echo);
-                if !sifted.entries.is_empty() {
-                    scorer.sight(own, &sifted, |it| probed.offer(it, probe));
-                }
+                let MarkedMember { member, lists, reaches, .. } = own;
+                scorer.sight((member, lists, reaches), &sifted, |_, it| probed.offer(it, probe));
             }
             probed.keep_best(probe);
             probed
@@ -91,7 +90,7 @@ fn agreeing(
 }
 
 /// Those of a shard's agreeing marks that are worth scoring.
-struct SiftedMarks {
+pub struct SiftedMarks {
     numbers: Vec<u32>,
     entries: Vec<u32>,
     /// The agreement of each, and whether it may match.
@@ -100,7 +99,7 @@ struct SiftedMarks {
 
 impl SiftedMarks {
     /// The `marks` that may match, or that are echoes.
-    fn of(marks: &[EntryMark], matches: &Matches, echo: f32) -> Self {
+    pub fn of(marks: &[EntryMark], matches: &Matches, echo: f32) -> Self {
         let entries = marks.iter().map(|mark| mark.entry).collect_vec();
         let (numbers, entries, verdicts) = izip!(marks, matches.contain_each(&entries))
             .filter(|(mark, is_match)| *is_match || mark.agreement >= echo)
@@ -111,7 +110,7 @@ impl SiftedMarks {
 }
 
 /// Turns marks into sightings for one query.
-struct Scorer<'a> {
+pub struct Scorer<'a> {
     tree: &'a Tree,
     probe: CodeProbe,
     regions: Vec<f32>,
@@ -120,7 +119,7 @@ struct Scorer<'a> {
 }
 
 impl<'a> Scorer<'a> {
-    fn new(tree: &'a Tree, marking: &Marking, request: &Request) -> Self {
+    pub fn new(tree: &'a Tree, marking: &Marking, request: &Request) -> Self {
         let rotated = request.rotated();
         let gains = Gains::new(&tree.space, marking, &rotated);
         let (point, origin) = tree.space.query(rotated);
@@ -128,13 +127,16 @@ impl<'a> Scorer<'a> {
         Self { tree, probe, regions, origin, gains }
     }
 
-    /// Shows `seen` the sighting of each of the `sifted` marks of a member.
-    fn sight(
+    /// Shows `seen` the number and the sighting of each of the `sifted` marks of a member.
+    pub fn sight(
         &self,
-        MarkedMember { member, lists, reaches, .. }: &MarkedMember,
+        (member, lists, reaches): (&Member, &MarkLists, &[TierReach; TIERS]),
         SiftedMarks { numbers, entries, verdicts }: &SiftedMarks,
-        mut seen: impl FnMut(Sighting),
+        mut seen: impl FnMut(u32, Sighting),
     ) {
+        if entries.is_empty() {
+            return;
+        }
         let (shard, terms, space) = (member.shard, self.probe.terms, &self.tree.space);
         let key = |score: f32| self.origin + f64::from(terms.key(score)) * space.unit;
         let ([firsts, seconds], of_factor) = (shard.layers(), space.error_of_codes(1.0));
@@ -150,19 +152,22 @@ impl<'a> Scorer<'a> {
             let errors =
                 [self.gains.error(&mark), of_factor * first.factor() * terms.arm(of_group)];
             let error = errors.map(|it| f64::from(it).powi(2)).iter().sum::<f64>().sqrt() as f32;
-            seen(Sighting {
-                cell: CellId { segment, cell: second.cell() },
-                piece: mark.piece,
-                tier: mark.tier,
-                length: mark.length(),
-                is_match,
-                agreement,
-                key: key(score),
-                error: (key(score) - key(score - error)) as f32,
-                centroid_key: key(terms.hope(of_centroid, first.radius(), 0.0)),
-                signs: mark.signs,
-                reach: reaches[mark.tier as usize],
-            });
+            seen(
+                number,
+                Sighting {
+                    cell: CellId { segment, cell: second.cell() },
+                    piece: mark.piece,
+                    tier: mark.tier,
+                    length: mark.length(),
+                    is_match,
+                    agreement,
+                    key: key(score),
+                    error: (key(score) - key(score - error)) as f32,
+                    centroid_key: key(terms.hope(of_centroid, first.radius(), 0.0)),
+                    signs: mark.signs,
+                    reach: reaches[mark.tier as usize],
+                },
+            );
         }
     }
 

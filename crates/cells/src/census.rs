@@ -16,7 +16,8 @@ impl Stripe<'_> {
         let of_shards = self.lists().map(|lists| Census {
             marks: Tier::ALL.map(|tier| lists.count(tier).into()),
             recurring: Tier::ALL.map(|it| lists.recurrence(it) * lists.count(it) as f32),
-            inward: lists.inward.into(),
+            inward: lists.inward.count().into(),
+            radial: lists.radial.into(),
             bytes: lists.bytes as u64,
             long,
         });

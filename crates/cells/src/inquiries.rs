@@ -27,6 +27,14 @@ impl Stripe<'_> {
             Some(OfMarks::Bearings { background }) => {
                 report.bearings =
                     self.bearings(&request.rotated(), background.as_deref(), &matches);
+                report.inward = report.bearings.as_ref().and_then(|bearings| {
+                    let (depth, most) =
+                        (self.first_depth(bearings, &inquiry.rule), inquiry.rule.first_cells);
+                    self.inward(search, &matches, depth, most)
+                });
+            }
+            &Some(OfMarks::Inward(depth)) => {
+                report.inward = self.inward(search, &matches, depth, usize::MAX);
             }
             Some(OfMarks::Probes(probes)) => {
                 report.probed = self.probe(request, &matches, probes)?

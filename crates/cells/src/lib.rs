@@ -21,6 +21,7 @@ mod direction;
 mod entries;
 mod growth;
 mod inquiries;
+mod inward;
 mod labels;
 mod lanes;
 mod marks;

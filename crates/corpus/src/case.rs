@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result};
 use lakepin_segment::vector::Metric;
 
-/// Every case that needs no outside data. `real` and `blends` do.
+/// Every case that needs no outside data. `real`, `blends` and `blurred-blends` do.
 #[rustfmt::skip]
 pub const CASES: &[&str] = &[
     "reference", "curved", "reference:768", "reference:64", "reference:l2:lengths",
@@ -22,10 +22,11 @@ pub const CASES: &[&str] = &[
     "resets", "resets:l2", "resets:dot", "glimpses", "glimpses:l2", "rare-glimpses",
     "faint-glimpses:l2", "drifts", "drifts:dot", "rare-drifts", "homes-3", "homes-10", "homes-30",
     "homes-30:l2", "homes-100", "homes-300", "rare-homes-3", "rare-homes-10:l2", "rare-homes-30",
+    "blurs", "blurs:l2:128", "many-blurs", "rare-blurs", "even-blurs", "faint-blurs", "blurred-reference",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
     "exposure:l2", "short-exposure:l2", "short-exposure:dot", "rare-exposure:l2", "flicker",
-    "short-flicker",
+    "short-flicker", "rare-flicker",
     "noise", "mixture", "documents", "snapshots",
     "clips:commits", "clips:l2:relabels", "clips:dot:commits", "fleet:streams:moved",
     "fleet:dot:streams:moved", "common-mean:commits", "common-mean:l2:commits",

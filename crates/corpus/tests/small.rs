@@ -158,28 +158,49 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (326_000, 2830, 5.4));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (264_000, 2190, 4.9));
 }
 
 /// W143.
 #[test]
 fn episodes_that_start_alike() {
     let flags = "--rows=1000000 --seed=302 --queries=40";
-    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (510_000, 4600, 5.9));
+    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (465_000, 3900, 5.2));
 }
 
-/// H452. The rule is that of a table whose closer look takes seconds.
+/// H452. By this rule, as on a very large table, the first spread seldom refutes the curve alone.
 #[test]
 fn a_larger_spread_refutes_the_curve_where_one_cell_may_not() {
-    let flags = "--rows=1000000 --seed=302 --queries=40 --rule=hasty_look=0";
-    hold_with(flags, "resets", "^new$", (435_000, 4060, 6.3));
+    let flags = "--rows=1000000 --seed=302 --queries=40 --rule=vain_spreads=1e-8";
+    hold_with(flags, "resets", "^new$", (385_000, 3350, 5.8));
 }
 
-/// W580, by the same rule.
+/// W580. The segments are so many that no look is taken for saving time.
 #[test]
-fn a_lean_towards_the_scene_that_refutes_nothing_lengthens_the_tail() {
-    let flags = "--rows=3000000 --seed=8103 --queries=60 --ranker=cheapest --rule=hasty_look=0";
-    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (910_000, 7400, 8.7));
+fn faint_glimpses_where_the_closer_look_is_dear() {
+    let flags = "--rows=3000000 --segment-rows=1000 --seed=8103 --queries=60 --ranker=cheapest";
+    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (722_000, 5060, 5.7));
+}
+
+/// H456.
+#[test]
+fn leans_that_chance_supplies_cause_no_closer_look() {
+    let flags = "--rows=6000000 --seed=304 --queries=200 --ranker=cheapest";
+    hold_with(flags, "reference:64", "^mix: vector-new$", (288_000, 1370, 3.5));
+}
+
+/// W601.
+#[test]
+fn blurred_frames_of_other_scenes() {
+    let flags = "--rows=1000000 --seed=303 --queries=40 --ranker=cheapest";
+    hold_with(flags, "blurs", "station", (100_000, 800, 5.8));
+}
+
+/// W601. Of the inward marks, a search first reads the share that it would on a table of 300M rows.
+#[test]
+fn more_blurred_frames_than_a_search_first_reads_marks_of() {
+    let flags = "--rows=1000000 --seed=303 --queries=40 --rule=scored_inward=0.03";
+    hold_with(flags, "blurs", "^blurred.*station", (282_000, 2560, 6.7));
 }
 
 /// W191.

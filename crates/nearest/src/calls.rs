@@ -39,6 +39,8 @@ pub enum OfMarks {
     },
     /// Nothing but a further [`spread`](StripeReport::spread).
     Spread,
+    /// All cells that may hold a hit, by this share of its inward marks.
+    Inward(f32),
     /// What each of these finds.
     Probes(Vec<MarkProbe>),
 }
@@ -59,8 +61,34 @@ pub struct StripeReport {
     pub bearings: Option<Bearings>,
     /// With the bearings come a few matching cells from all depths of its ranking.
     pub spread: Vec<CellId>,
+    /// So does what the first of its inward marks show.
+    pub inward: Option<InwardReport>,
     /// What each probe found.
     pub probed: Vec<Probed>,
+}
+
+/// A cell to which an inward mark may lead.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct InwardCell {
+    /// The cell.
+    pub cell: CellId,
+    /// The best key that a row of the mark may have.
+    pub floor: f64,
+    /// The share of the inward marks that lie before this one.
+    pub depth: f32,
+}
+
+/// What a stripe found among the first of its inward marks.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct InwardReport {
+    /// The matching cells that have the best floors.
+    pub cells: Vec<InwardCell>,
+    /// The least floor of any that may hold a hit and was left out.
+    pub left_out: Option<f64>,
+    /// The share of its inward marks that it read.
+    pub depth: f32,
+    /// How many those were.
+    pub marks_read: u64,
 }
 
 /// A cell of a [`CellListing`].

@@ -5,7 +5,7 @@
 //!
 //! A search ends when all that it has not read is expected to hold a small share of the hits. The [`Rule`] has
 //! those shares. `stopping` estimates them for cells, a stripe's [`Goal`] for groups, and `trail` for the
-//! directory's marks. `named` guards the cells that such an estimate overlooks, whoever has ranked them.
+//! directory's marks. `named` and `inward` guard the cells that such an estimate overlooks, and `refuting` tests it.
 //! Where there are several ways to go on, `cost` tells which takes the least time. No cost ends a search.
 
 mod calls;
@@ -14,6 +14,7 @@ mod depth;
 mod forecast;
 mod glance;
 mod goal;
+mod inward;
 mod leads;
 mod marks;
 mod named;
@@ -21,6 +22,7 @@ mod odds;
 mod order;
 mod probes;
 mod ranking;
+mod refuting;
 mod rule;
 mod scans;
 mod search;
@@ -29,7 +31,10 @@ mod stopping;
 mod tests;
 mod trail;
 
-pub use calls::{CellListing, Inquiry, ListedCell, OfMarks, Prospect, SearchStep, StripeReport};
+pub use calls::{
+    CellListing, Inquiry, InwardCell, InwardReport, ListedCell, OfMarks, Prospect, SearchStep,
+    StripeReport,
+};
 pub use cost::{Coverage, SearchedSize};
 pub use forecast::Forecast;
 pub use goal::{CandidateCell, Goal, Outlook};

@@ -89,8 +89,10 @@ pub struct Census {
     pub marks: [u64; TIERS],
     /// How many of those are like another beyond all chance, in another group and episode.
     pub recurring: [f32; TIERS],
-    /// How many are *inward*: most of the way from their centroids to their rows leads towards the table's centre.
+    /// How many are kept apart as *inward*, since their rows lie furthest towards the table's centre.
     pub inward: u64,
+    /// How many are *radial*: most of the way from their centroids to their rows leads towards that centre.
+    pub radial: u64,
     /// The memory that they take.
     pub bytes: u64,
     /// The length that one stretch's residual in 50 exceeds.
@@ -103,12 +105,8 @@ impl Census {
         self.recurring[tier as usize] / self.marks[tier as usize].max(1) as f32
     }
 
-    /// The share of all marks that are inward.
-    pub fn inward_share(&self) -> f32 {
-        self.inward as f32 / self.total()
-    }
-
-    fn total(&self) -> f32 {
+    /// How many there are, or one if there are none.
+    pub fn total(&self) -> f32 {
         self.marks.iter().sum::<u64>().max(1) as f32
     }
 
@@ -138,6 +136,7 @@ impl Sum for Census {
             marks: std::array::from_fn(|tier| sum.marks[tier] + more.marks[tier]),
             recurring: std::array::from_fn(|tier| sum.recurring[tier] + more.recurring[tier]),
             inward: sum.inward + more.inward,
+            radial: sum.radial + more.radial,
             bytes: sum.bytes + more.bytes,
             long: sum.long.max(more.long),
         })

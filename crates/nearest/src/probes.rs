@@ -141,7 +141,7 @@ pub struct Sighting {
 
 impl Sighting {
     /// The key of a row that is so many `deviations` better than its estimate.
-    pub(crate) fn floor(&self, deviations: f32) -> f64 {
+    pub fn floor(&self, deviations: f32) -> f64 {
         self.key - f64::from(deviations * self.error)
     }
 }

@@ -49,14 +49,6 @@ pub fn chance_below(value: f32) -> f32 {
     if value < 0.0 { tail } else { 1.0 - tail }
 }
 
-/// About the chance that so many `trials` give outcomes as rare as those that have these `chances`.
-pub(crate) fn chance_of_all(chances: impl Iterator<Item = f64>, trials: usize) -> f64 {
-    let of_rarest = |(before, chance): (usize, f64)| {
-        (1..=before + 1).map(|count| trials as f64 * chance / count as f64).product()
-    };
-    chances.sorted_by(f64::total_cmp).enumerate().map(of_rarest).fold(1.0, f64::min)
-}
-
 /// What the scans so far have shown. All scores are keys.
 pub(crate) struct Evidence {
     /// The score that a row must beat.
@@ -82,7 +74,7 @@ pub(crate) struct Evidence {
 pub(crate) enum Causes {
     /// Mere chance, as the directory's marks show.
     Chance,
-    /// Chance and things that recur, such as the query's scene in others, as those marks show.
+    /// Chance and things that recur, as those marks show.
     Recurrence,
     /// No marks tell.
     Unknown,

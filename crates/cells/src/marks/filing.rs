@@ -101,7 +101,7 @@ pub fn file(
     homes: &[Home],
     out: &mut ObjectWriter,
 ) -> StoredLists {
-    let inward = marks.iter().filter(|mark| mark.record().tail.is_inward()).count() as u32;
+    let radial = marks.iter().filter(|mark| mark.record().tail.is_radial()).count() as u32;
     let (lists, winners) = sorted(marking.axes(), marks);
     out.reserve(lists.bytes() + size_of_val(&winners[..]) + lists.bytes() / 1024);
     let mut write = |bytes: &[u8]| arrays::write(bytes, out);
@@ -109,7 +109,7 @@ pub fn file(
         axes: lists.axes,
         shapes: lists.shapes,
         recurrences: Tier::ALL.map(|tier| recurrence(&lists, tier, (marking, stripe), homes)),
-        inward,
+        radial,
         starts: write(&lists.starts.iter().flat_map(|start| start.to_le_bytes()).collect_vec()),
         signs: write(&lists.signs().bytes[..winners.len() * lists.axes / 8]),
         tails: write(&lists.tails),

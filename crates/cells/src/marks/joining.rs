@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use bytes::BufMut;
 use itertools::Itertools;
 
+use super::inward;
 use super::keys::KeyShape;
 use super::lines::SignLine;
 use super::lists::{MarkLists, StoredLists, lists_in};
@@ -18,8 +19,10 @@ pub struct ShardMarks {
     shapes: [KeyShape; TIERS],
     counts: [u32; TIERS],
     recurrences: [f32; TIERS],
-    /// How many [are inward](Tail::is_inward).
-    pub inward: u32,
+    /// A copy of those that [are inward](inward).
+    pub inward: MarkLists,
+    /// How many [are radial](Tail::is_radial).
+    pub radial: u32,
     /// The memory that they take.
     pub bytes: usize,
     /// How many entries the shard has.
@@ -30,10 +33,12 @@ pub struct ShardMarks {
 impl ShardMarks {
     /// Those of a shard of so many `entries`, which has `stored` these `lists`.
     pub fn new(lists: MarkLists, stored: &StoredLists, entries: u32) -> Self {
-        let &StoredLists { shapes, recurrences, inward, .. } = stored;
-        let (counts, bytes) = (Tier::ALL.map(|it| lists.marks_of(it).len() as u32), lists.bytes());
+        let &StoredLists { shapes, recurrences, radial, .. } = stored;
+        let (counts, inward) =
+            (Tier::ALL.map(|it| lists.marks_of(it).len() as u32), inward::of(&lists));
+        let bytes = lists.bytes() + inward.bytes();
         let place = RwLock::new((Arc::new(lists), 0));
-        Self { shapes, counts, recurrences, inward, bytes, entries, place }
+        Self { shapes, counts, recurrences, inward, radial, bytes, entries, place }
     }
 
     /// The lists that hold them now, and which of those lists' shards this is.

@@ -26,7 +26,7 @@ pub struct StoredLists {
     pub(super) axes: usize,
     pub(super) shapes: [KeyShape; TIERS],
     pub(super) recurrences: [f32; TIERS],
-    pub(super) inward: u32,
+    pub(super) radial: u32,
     pub(super) starts: Vec<Block>,
     pub(super) signs: Vec<Block>,
     pub(super) tails: Vec<Block>,
@@ -96,6 +96,22 @@ impl MarkLists {
         let bounds =
             is_valid.then(|| bounds_of(shapes, &starts)).ok_or_else(|| contradiction(object))?;
         Ok(Self { axes, shapes, first_entries: vec![0], starts, bounds, signs, tails })
+    }
+
+    /// A copy of `some` marks, each with a new tail. They count as the bulk, and are in no list.
+    pub(super) fn copy_of(&self, some: impl Iterator<Item = (u32, Tail)>) -> Self {
+        let (numbers, tails): (Vec<_>, Vec<_>) = some.unzip();
+        let mut signs = SignLine::zeroed_for(numbers.len() * self.axes / 8);
+        let mut room: &mut [u8] = bytemuck::cast_slice_mut(&mut signs);
+        numbers.iter().for_each(|number| room.put_slice(self.signs().get(*number)));
+        let end = |tier| if tier > Tier::Bulk as usize { numbers.len() as u32 } else { 0 };
+        let (bounds, tails) = (std::array::from_fn(end), bytemuck::cast_vec(tails));
+        Self { first_entries: vec![0], starts: Vec::new(), bounds, signs, tails, ..*self }
+    }
+
+    /// How many there are.
+    pub(crate) fn count(&self) -> u32 {
+        self.bounds[TIERS]
     }
 
     /// Whether each is of one of so many `entries`.

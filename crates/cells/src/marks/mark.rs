@@ -29,7 +29,7 @@ impl Half {
 pub(super) struct Tail {
     pub entry: [u8; 4],
     pub piece: u8,
-    /// What a set bit stands for in the whitened residual. It is negative if the mark [is inward](Tail::is_inward).
+    /// What a set bit stands for in the whitened residual. It is negative if the mark [is radial](Tail::is_radial).
     pub step: Half,
     /// A stretch's mean is its centroid, this multiple of the centroid, and the residual.
     pub along: Half,
@@ -43,8 +43,14 @@ impl Tail {
     }
 
     /// Whether most of the way from its centroid to its rows leads towards the table's centre.
-    pub fn is_inward(&self) -> bool {
+    pub fn is_radial(&self) -> bool {
         self.step.get().is_sign_negative()
+    }
+
+    /// About how much nearer to the table's centre a stretch's rows lie than their centroid does, in squares.
+    /// [`super::Gains`] has the sum, and the centroid is taken to lie at the usual distance of 1.
+    pub fn way_inwards(&self) -> Option<f32> {
+        matches!(self.piece(), MarkedPiece::Stretch(_)).then(|| -self.bias.get() - self.along.get())
     }
 
     /// The last few stretches of a cell in which every row is one share a number.

@@ -50,9 +50,9 @@ impl<'a> MarkMaker<'a> {
                 }
             };
             let outwards = f64::from(along) * along_arm + dot(&arm, &residual);
-            let is_inward = space.axis().is_none()
+            let is_radial = space.axis().is_none()
                 && -outwards > FRAC_1_SQRT_2 * f64::from(stretch.radius) * arm_length;
-            let step = Half::of(if is_inward { -1.0 } else { 1.0 });
+            let step = Half::of(if is_radial { -1.0 } else { 1.0 });
             self.push(
                 stripe,
                 MarkedPiece::Stretch(number),

@@ -10,6 +10,7 @@
 mod aim;
 mod filing;
 mod gains;
+mod inward;
 mod joining;
 mod keys;
 mod lines;

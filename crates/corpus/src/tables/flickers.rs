@@ -17,9 +17,11 @@ pub fn exposure(size: TableSize, frames: usize, every: usize) -> CorpusTable {
     })
 }
 
-/// One large dimension, which all rows share, differs from frame to frame.
-pub fn flicker(size: TableSize, frames: usize) -> CorpusTable {
-    scenes(size, frames).each_row("flicker", |_, rng, row| row[0] += 8.0 + 1.5 * rng.normal())
+/// One large dimension, which all rows share, differs from frame to frame, in one episode of `every` so many.
+pub fn flicker(size: TableSize, frames: usize, every: usize) -> CorpusTable {
+    scenes(size, frames).each_row("flicker", move |episode, rng, row| {
+        row[0] += 8.0 + if episode % every == 0 { 1.5 * rng.normal() } else { 0.0 };
+    })
 }
 
 /// Each episode shows two small objects for a moment. One of 100 `frames` has one cell, which its short rows share
