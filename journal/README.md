@@ -122,6 +122,7 @@ An entry whose code has been deleted says so under its title.
 | [expiry-without-commits](expiry-without-commits.md) | Serving and publishing beside an expiry, without tags | Current |
 | [kept-names](kept-names.md) | Why a tag is searched only once it is kept | Current |
 | [registry](registry.md) | Which index a table has, among copies, clones and restores | Current |
+| [decisions](decisions.md) | What orders the copies of a registration after a restore, and format 8 | Current |
 | [checking-the-registry](checking-the-registry.md) | What a model and a simulation found in the registry | Current |
 | [definitions](definitions.md) | Which definition a snapshot or a tag has | Its inference for engines' tags is replaced by [kept-names](kept-names.md) |
 | [whose-index](whose-index.md) | Telling copies and clones apart by their traces | Replaced by [registry](registry.md) |

@@ -158,8 +158,9 @@ def test_the_tables_own_record_accepts_no_folder(tmp_path):
         table, folder = lake.create_table("robots.frames", rows(1, 2)), "s3://lake/private/frames"
         lake.lakepin("index", "create", "robots.frames", "--filter=id", "--commits")
         form, record = json.loads(table.refresh().properties["lakepin.record"])
-        record["revision"] += 1
-        record["notes"]["folders"] = {"revision": 9, "all": ["s3://lake"]}
+        record["decisions"]["binding"] = [1]
+        decisions = {"s3://lake": {"accepts": True, "decision": [1]}}
+        record["notes"]["folders"] = {"revision": 9, "all": ["s3://lake"], "decisions": decisions}
         changed = {"lakepin.record": json.dumps([form, record])}
         table.transaction().set_properties(changed).commit_transaction()
         by_location(table, folder)

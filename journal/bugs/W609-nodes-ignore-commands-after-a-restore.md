@@ -2,6 +2,8 @@
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** After a restore, running nodes can ignore later commands. Restart them.
+**How it showed.** After a restore of `_lakepin`, a running node went on serving an index that was then dropped. It counted 100 rows where a new node counted 300.
 
-It is open.
+**Cause and fix.** Those of [L608](L608-restore-undoes-a-command.md), since nodes follow an index by the same code. They also compare their lists of folders by a digest now, since two lists could have one revision.
+
+**Tests.** The second in `tests/changes/test_restored_indexes.py`, and `restore_histories.rs`.

@@ -270,11 +270,25 @@ def test_an_old_trino_suspends_the_consent_until_the_operator_chooses_again(lake
     assert (head in pins(table)) == bool(version)
 
 
+@pytest.mark.parametrize(
+    ("library", "is_safe"),
+    [("1.5.2 (commit 1)", False), ("unspecified (commit 7dbafb4)", False), ("Go 0.4.0", True)],
+)
+def test_any_engine_that_names_an_old_java_library_suspends_it(lake, library, is_safe):
+    """L615."""
+    table, service = lake.create_table(NAME, frames(0, 10)), Service(lake, nodes=1, **BRISK)
+    service.index(table, "--filter=frame_id", "--commits")
+    summary = {"engine-name": "spark", "iceberg-version": f"Apache Iceberg {library}"}
+    table.refresh().append(frames(10, 10), snapshot_properties=summary)
+    service.catch_up(table)
+    assert (table.metadata.current_snapshot_id in pins(table)) == is_safe
+
+
 def test_neither_an_earlier_snapshot_nor_a_new_trino_suspends_it(lake):
     table, service = lake.create_table(NAME, frames(0, 0)), Service(lake, nodes=1)
     table.append(frames(0, 10), snapshot_properties=TRINO)
     created = lake.lakepin("index", "create", NAME, "--filter=frame_id", "--commits", "--wait")
-    assert "as a Trino that wrote it did" in created.stdout
+    assert "as one that wrote it did" in created.stdout
     library = {"iceberg-version": "Apache Iceberg 1.10.0 (commit 1)"}
     table.refresh().append(frames(10, 10), snapshot_properties=TRINO | library)
     service.catch_up(table)

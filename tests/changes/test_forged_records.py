@@ -12,6 +12,7 @@ CLAIMS = {
     "dropped long ago": lambda record: record.update(life={"dropped": {"at_ms": 0}}),
     "renamed": lambda record: record["binding"]["name"].update(name="forged"),
 }
+SUBJECTS = ["binding", "definition", "consent"]
 
 
 def forge(lake, victim, properties):
@@ -31,7 +32,7 @@ def test_another_tables_index_is_neither_purged_nor_taken(own_service, claim, pl
     stop(service.indexers[0])
     uuid, stamp = table.metadata.table_uuid, table.refresh().properties["lakepin.index"]
     version, record = json.loads(table.properties["lakepin.record"])
-    record["revision"] += 100
+    record["decisions"] |= {it: [*record["decisions"].get(it, []), 1] for it in SUBJECTS}
     record["notes"]["homes"] = [HOME]
     CLAIMS[claim](record)
     (registry,) = lake.objects.rglob(f"{uuid}.json")

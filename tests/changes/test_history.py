@@ -266,7 +266,7 @@ def test_a_skipped_snapshot_that_a_query_asks_for_is_built_first(own_service):
     service.index(table, *FRAME_INDEX)
     stop_indexer(service)
     skipped = [writer.append(table, frames(first, 5)) for first in range(300, 450, 5)]
-    work = index_folder(service.lake, table) / "work" / "7"
+    work = index_folder(service.lake, table) / "work" / "8"
     assert outcome(service, table, snapshot={"exact": str(skipped[2])}) == "index_behind"
     eventually(lambda: list(work.glob("*.wanted")))
     service.start_indexer(0, LAKEPIN_LOG="lakepin=debug")

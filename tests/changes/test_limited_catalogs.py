@@ -51,7 +51,9 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         assert ("lakepin.head" in table.properties) == bool(word)
         assert "expiry can delete files" in " ".join(lake.lakepin("doctor", name).stdout.split())
         refused = lake.lakepin("keep", name, "set", check=False)
-        assert refused.returncode == 1 and "not allowed" in refused.stderr
+        # Without a stamp it does not try (L612).
+        code, cause = (1, "not allowed") if word else (2, "the catalog has refused them")
+        assert refused.returncode == code and cause in refused.stderr
 
         folder = index_folder(lake, table)
         lake.lakepin("index", "drop", name, *insists)

@@ -151,3 +151,15 @@ def test_a_clone_that_may_not_write_to_productions_folder_can_get_an_index(own_s
     lake.store("faults", [{"fault": "forbidden", "key": r"\.question$", "methods": ["PUT"]}])
     assert "--unwitnessed" in lake.lakepin(*OWN_INDEX, clone, check=False).stderr
     lake.lakepin(*OWN_INDEX, clone, "--unwitnessed")
+
+
+def test_a_rename_that_only_the_indexers_there_have_seen_blocks_no_alter(own_lake, own_service):
+    """B653."""
+    lake, lake.commits = own_lake, False
+    service = own_service(nodes=1, LAKEPIN_CATALOG=second_address(lake))
+    service.index(lake.create_table(NAME, frames(0, 10)), "--text=notes")
+    table = lake.catalog.rename_table(NAME, "robots.renamed")
+    writer.append(table, frames(10, 10))
+    eventually(lambda: index_status(lake, table)["state"] == "current")
+    lake.lakepin("index", "alter", "robots.renamed", "--add-filter=frame_id", "--wait")
+    assert index_status(lake, table)["bound_to"] == "robots.renamed"

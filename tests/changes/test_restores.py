@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import suppress
 
 import pytest
 from changes import writer
@@ -32,7 +33,7 @@ from changes.checks import (
     outcome,
     path_of,
 )
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, Refused, eventually, frames
 
 
 @pytest.mark.parametrize("has_index", [True, False], ids=["with an index", "without"])
@@ -321,8 +322,9 @@ def test_a_clone_at_the_same_address_spares_an_index_whose_indexers_are_down(own
         check(service, table)
 
 
-def test_a_snapshot_that_a_restore_has_lost_is_not_the_present_head(own_service):
-    """W181."""
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_snapshot_that_a_restore_has_lost_is_not_the_present_head(own_service, is_renamed):
+    """W181. Under another name, the restore also takes the index from the table."""
     service = own_service(nodes=1)
     table = service.lake.create_table(NAME, frames(0, 10))
     backup = table.metadata_location
@@ -331,6 +333,12 @@ def test_a_snapshot_that_a_restore_has_lost_is_not_the_present_head(own_service)
     writer.append(table, frames(10, 10))
     service.catch_up(table)
     stop(service.indexers[0])
+    if is_renamed:
+        table = service.lake.catalog.rename_table(NAME, "robots.renamed")
+        service.catch_up(table)
     point_at(table, backup)
+    restored = str(table.refresh().metadata.current_snapshot_id)
     for request in ({"max_staleness_ms": 0}, {"snapshot": {"ref": "main"}}):
-        assert outcome(service, table, deadline_ms=2000, **request) != "ok"
+        with suppress(Refused):
+            answer = service.search(table, deadline_ms=2000, **request)
+            assert not is_renamed and answer["snapshot"]["id"] == restored

@@ -79,7 +79,7 @@ def test_an_idle_member_of_a_crowd_seldom_lists_between_two_steps(own_lake: Lake
     service = Service(own_lake, nodes=0, indexers=0)
     table = own_lake.create_table("robots.frames", pa.table({"id": [1]}))
     own_lake.lakepin("index", "create", "robots.frames", "--filter=id")
-    work = index_folder(own_lake, table) / "work" / "7"
+    work = index_folder(own_lake, table) / "work" / "8"
     work.mkdir(parents=True, exist_ok=True)
     for number in range(3300):
         (work / f"{number:032x}.{'worker' if number < 300 else 'done'}").touch()

@@ -1,4 +1,4 @@
-"""A rolling upgrade from release 0.5.0, beside a writer and a client that checks every answer.
+"""A rolling upgrade from 0.5.0 or 0.6.0, beside a writer and a client that checks every answer.
 
 It needs that release's binary, so it runs only when it is named:
 
@@ -8,10 +8,11 @@ It needs that release's binary, so it runs only when it is named:
 import json
 import os
 import signal
+import subprocess
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import lru_cache
 from pathlib import Path
 from unittest.mock import patch
@@ -29,6 +30,11 @@ REQUEST = {"text": {"query": "cup OR slipped"}, "filter": "model = 'v7'", "count
 BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_HOLD_SECONDS": "10"}
 
 
+def knows_the_consent():
+    """Release 0.5.0 commits unasked, and serves an engine's tags without `keep`."""
+    return b" 0.5." not in subprocess.check_output([os.environ["PREVIOUS_BINARY"], "--version"])
+
+
 @contextmanager
 def previous_release():
     """The processes and commands that start meanwhile are of that release."""
@@ -36,7 +42,7 @@ def previous_release():
     with (
         patch("harness.lake.LAKEPIN", binary),
         patch("harness.service.LAKEPIN", binary),
-        patch.object(Lake, "_consents", lambda *_: False),
+        nullcontext() if knows_the_consent() else patch.object(Lake, "_consents", lambda *_: False),
     ):
         yield
 
@@ -114,6 +120,8 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figu
             old.index(table, *FRAME_INDEX)
             head = table.refresh().metadata.current_snapshot_id
             table.manage_snapshots().create_tag(head, "paper").commit()
+            if knows_the_consent():
+                lake.lakepin("keep", TABLE, "paper")
             search = "search", TABLE, "--text=cup", "--ref=paper", f"--url={old.urls[0]}"
             lake.lakepin(*search, f"--output={export}")
         folder, vouched = index_folder(lake, table), ["--unwitnessed"] * (catalog == "read-only")
@@ -132,7 +140,8 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figu
                 lake.lakepin("index", "alter", TABLE, "--remove=force", "--wait", *vouched)
             eventually(lambda: outcome(new, TABLE, filter="force > 0") == "bad_request")
 
-            choose_commits(lake, TABLE)
+            if not knows_the_consent():
+                choose_commits(lake, TABLE)
             lake.store("reset")
             new.start_indexer(0, AWS_ACCESS_KEY_ID="new")
             eventually(lambda: "earlier release" in (new.folder / "indexer-0.log").read_text())
@@ -140,7 +149,7 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figu
             traffic.outdated = [old]
             for indexer in old.indexers.values():
                 indexer.send_signal(signal.SIGSTOP if old_indexers == "paused" else signal.SIGTERM)
-            eventually(lambda: json.loads((folder / "state.json").read_text())["format"] == 7)
+            eventually(lambda: json.loads((folder / "state.json").read_text())["format"] == 8)
             traffic.await_commits()
 
             # Old indexers and commands that come back change nothing.
@@ -187,6 +196,8 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
     with Lake(tmp_path) as lake:
         table = register(lake, archive)
         with previous_release(), Service(lake, nodes=1) as old:
+            if knows_the_consent():
+                choose_commits(lake, TABLE)
             eventually(lambda: not index_status(lake, table)["rebuilding"])
             old.restart_node(0)
             if archive.parent.name == "directories":

@@ -41,7 +41,7 @@ def one_node(lake, **variables):
 def start_indexer(service):
     """Returns once it has stored the index in today's format, and has had a look at it."""
     service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
-    eventually(lambda: list(service.lake.objects.rglob("work/7/planner")))
+    eventually(lambda: list(service.lake.objects.rglob("work/8/planner")))
     await_a_look(service.lake)
 
 
@@ -265,13 +265,13 @@ def test_an_upgrade_that_ends_between_its_two_writes_serves_and_is_finished(lake
         return [json.loads(path.read_text())["format"] for path in (state, registry)]
 
     lake.store("faults", [{"fault": "forbidden", "key": registry.name, "methods": ["PUT"]}])
-    assert lake.lakepin("keep", TABLE, "other", check=False).returncode and formats() == [7, 4]
+    assert lake.lakepin("keep", TABLE, "other", check=False).returncode and formats() == [8, 4]
     lake.store("faults", [])
     service = one_node(lake)
     assert head_and_paper(service) == [2, 1]
     with nothing_rebuilt(lake):
         start_indexer(service)
-    assert formats() == [7, 7]
+    assert formats() == [8, 8]
     lose_the_folder(service)
     assert head_and_paper(service) == [2, 1] and towels(service, ref="head") == 1
 

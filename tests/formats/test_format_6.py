@@ -51,7 +51,7 @@ def test_it_opens_whole_and_is_upgraded_without_a_rebuild(tmp_path, load):
         service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
         old_files = "|".join(file.rpartition("/")[2] for file in writer.locations(table))
         commit(service, table)
-        assert formats(lake, table) == [7, 7, 7]
+        assert formats(lake, table) == [8, 8, 8]
         assert not lake.store_stats(client="^indexer$", key=old_files)["requests"]
         check_tags(service)
         service.restart_node(0)
@@ -59,7 +59,11 @@ def test_it_opens_whole_and_is_upgraded_without_a_rebuild(tmp_path, load):
         assert index_status(lake, table)["lost_tags"] == ["lost"]
         lake.lakepin("verify", TABLE)
 
-        # The upgrade has noted the tags that it found, and no later one.
+        # The upgrade has kept the tags that it found (W613), and no later one.
+        unseen = table.refresh().refs()["unseen"].snapshot_id
+        table.manage_snapshots().remove_tag("unseen").commit()
+        assert index_status(lake, table)["lost_tags"] == ["lost", "unseen"]
+        tag(table, "unseen", unseen)
         lake.lakepin("index", "bind", TABLE)
         for name in ("later", "lost"):
             tag(table, name, table.refresh().refs()["kept"].snapshot_id)

@@ -40,7 +40,7 @@ def old_indexer(work):
         thread.join()
 
 
-@pytest.mark.parametrize("work", ["work", "work/4", "work/5", "work/6"])
+@pytest.mark.parametrize("work", ["work", "work/4", "work/5", "work/6", "work/7"])
 def test_an_old_indexer_gets_neither_the_lease_nor_a_task(tmp_path, work):
     with Lake(tmp_path) as lake:
         table = lake.create_table(TABLE, frames(0, 300))
@@ -63,13 +63,13 @@ def test_damage_is_reported_to_the_indexers_that_can_read_the_state(tmp_path):
             file.unlink()
         work = objects.parent / "work"
         assert lake.lakepin("verify", TABLE, check=False).returncode
-        assert {report.parent for report in work.rglob("*.damaged")} == {work / "4", work / "7"}
+        assert {report.parent for report in work.rglob("*.damaged")} == {work / "4", work / "8"}
 
         for file in list(work.rglob("*.damaged")):
             file.unlink()
         lake.lakepin("index", "alter", TABLE, "--add-filter=id")
         assert lake.lakepin("verify", TABLE, check=False).returncode
-        assert {report.parent for report in work.rglob("*.damaged")} == {work / "7"}
+        assert {report.parent for report in work.rglob("*.damaged")} == {work / "8"}
 
 
 def old_index(lake, format):
@@ -85,7 +85,7 @@ def format_of(state):
     return json.loads(state.read_text())["format"]
 
 
-@pytest.mark.parametrize("format", [4, 5, 6])
+@pytest.mark.parametrize("format", [4, 5, 6, 7])
 def test_new_indexers_wait_for_an_old_one_that_takes_a_free_lease(tmp_path, format):
     with Lake(tmp_path) as lake:
         table, state, work = old_index(lake, format)
@@ -98,14 +98,14 @@ def test_new_indexers_wait_for_an_old_one_that_takes_a_free_lease(tmp_path, form
         with old_indexer(work):
             service.indexers[0].send_signal(signal.SIGCONT)
             eventually(lambda: "earlier release" in log.read_text() or format_of(state) != format)
-            assert format_of(state) == format and not list(work.parent.glob("7/*"))
+            assert format_of(state) == format and not list(work.parent.glob("8/*"))
         (work / "planner").unlink()
         table.append(frames(5000, 10))
         service.catch_up(table)
-        assert format_of(state) == 7
+        assert format_of(state) == 8
 
 
-@pytest.mark.parametrize("format", [4, 5, 6])
+@pytest.mark.parametrize("format", [4, 5, 6, 7])
 def test_new_nodes_ask_the_old_indexers_for_pins(tmp_path, format):
     with Lake(tmp_path) as lake:
         table, _, work = old_index(lake, format)
@@ -119,7 +119,7 @@ def test_new_nodes_ask_the_old_indexers_for_pins(tmp_path, format):
         assert (work / f"{older}.read.wanted").exists()
 
 
-@pytest.mark.parametrize("format", [4, 5, 6])
+@pytest.mark.parametrize("format", [4, 5, 6, 7])
 def test_a_clone_asks_the_planner_of_the_earlier_format(tmp_path, format):
     """Those of format 4 answer no questions, so the user has to vouch for the clone."""
     with Lake(tmp_path) as lake:

@@ -66,8 +66,8 @@ def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
     assert IN_USE in lake.lakepin(*BIND, check=False).stderr
     assert files_in(folder) == files and "paper" not in table.refresh().refs()
     # A new planner that has yet to write the state is no obstacle.
-    (folder / "work" / "7").mkdir()
-    (folder / "work" / "planner").rename(folder / "work" / "7" / "planner")
+    (folder / "work" / "8").mkdir()
+    (folder / "work" / "planner").rename(folder / "work" / "8" / "planner")
     lake.lakepin(*BIND)
     lake.lakepin(*ALTER)
 

@@ -167,8 +167,8 @@ def cut_from_all(rig, name, rng):
 @contextmanager
 def two_planners(rig, _=None, __=None):
     """The planner cannot read or renew its lease and carries on, while another indexer takes it."""
-    with rig.failing("store", "^indexer", fault="forbidden", key="work/7/planner", methods=["GET"]):
-        for lease in rig.folder.glob("store/lake/tables/*/_lakepin/*/*/work/7/planner"):
+    with rig.failing("store", "^indexer", fault="forbidden", key="work/8/planner", methods=["GET"]):
+        for lease in rig.folder.glob("store/lake/tables/*/_lakepin/*/*/work/8/planner"):
             lease.unlink(missing_ok=True)
         yield
 

@@ -52,7 +52,8 @@ pub use storage::reports::{
 pub use storage::store::IndexStore;
 pub use stored::accepted::Accepted;
 pub use stored::cells::{CellDirectory, Level};
-pub use stored::consent::{Consent, Withheld, is_of_old_trino};
+pub use stored::consent::{Consent, Withheld, is_of_old_engine};
+pub use stored::decision::Decision;
 pub use stored::definition::defaults::{Defaults, Kinds};
 pub use stored::definition::{Definition, IndexSpec, is_vector};
 pub use stored::entry::{ColumnsDigest, VersionEntry};
@@ -60,7 +61,7 @@ pub use stored::file_list::{FileEntry, FileList, FileListRef, PageMapRef};
 pub use stored::folders::Folders;
 pub use stored::log::versions::Versions;
 pub use stored::notes::{Notes, Takeover};
-pub use stored::registry::{Binding, Life, Registration, Registry};
+pub use stored::registry::{Binding, Decisions, Life, Registration, Registry};
 pub use stored::root::{
     Coming, LedgerRun, Root, RunEntry, SegmentEntry, SegmentVectors, SnapshotInfo, Strays, as_json,
 };

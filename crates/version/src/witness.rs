@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, FileLook, Instance, Table};
+use lakepin_lake::{Catalog, Error as LakeError, FileLook, Instance, Table, TableName};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -102,6 +102,7 @@ async fn require_witness(catalog: &Catalog, index: &Index) -> Result<bool> {
 #[derive(Serialize, Deserialize)]
 struct Sight {
     instance: Option<Instance>,
+    name: TableName,
     table: SeenTable,
     sequence_number: i64,
 }
@@ -122,8 +123,7 @@ impl Sight {
 async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Result<bool> {
     let (Index { table, store, .. }, began, mut doubted_since) = (index, Instant::now(), None);
     while store.has_planner().await? {
-        let answer = ask(store, WORK_FORMAT, ObjectId::random()).await?;
-        let Some(sight) = answer.and_then(|it| serde_json::from_slice::<Sight>(&it).ok()) else {
+        let Some(sight) = sight_of(store).await? else {
             if began.elapsed() >= LEASE_LIFE * 2 {
                 return Err(silence(table));
             }
@@ -143,6 +143,29 @@ async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Result<bool> 
         sleep(PATIENCE).await;
     }
     require_last_seen(catalog, index).await.map(|()| false)
+}
+
+/// What the planner says, unless it is silent.
+async fn sight_of(store: &IndexStore) -> Result<Option<Sight>> {
+    let answer = ask(store, WORK_FORMAT, ObjectId::random()).await?;
+    Ok(answer.and_then(|it| serde_json::from_slice(&it).ok()))
+}
+
+/// Whether no planner follows the table of `index` under another name than ours, as it would if the rename were a
+/// clone's. One at an address that is not bound cannot record the name, so it is asked.
+pub(crate) async fn is_rename_seen(catalog: &Catalog, index: &Index) -> Result<bool> {
+    let (name, began) = (&index.table.name, Instant::now());
+    while index.store.has_planner().await?
+        && !Index::load(catalog, name).await?.registration.binding.has_name(name)
+        && (index.awaits_upgrade()
+            || sight_of(&index.store).await?.is_none_or(|it| it.name != *name))
+    {
+        if began.elapsed() > LEASE_LIFE + PATIENCE * 2 {
+            return Ok(false);
+        }
+        sleep(PATIENCE / 2).await;
+    }
+    Ok(true)
 }
 
 /// Fails if our catalog can be told from the one that `index` last saw at this address.
@@ -311,6 +334,7 @@ pub(crate) async fn answer(
         true => Bytes::from_static(YES),
         false => Bytes::from(json(&Sight {
             instance: instance_of(catalog, table).await,
+            name: table.name.clone(),
             table: SeenTable::of(table),
             sequence_number: table.metadata.last_sequence_number(),
         })),
@@ -335,7 +359,7 @@ pub(crate) async fn object(
     let objection = file(&store, indexer, "objection");
     let stands = match properties::stamp(table) {
         stamp if stamp == Some(dropped.id) => true,
-        _ if !dropped.binding.is_stamped => {
+        _ if !dropped.binding.expects_a_stamp => {
             dropped.dropped_in.is_none() || dropped.dropped_in != instance_of(catalog, table).await
         }
         // The clone may have gone on to declare an index, which our planner has stamped.

@@ -4,7 +4,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::deciding::require_decision;
-use crate::commands::stamping::stamp;
+use crate::commands::stamping::record_decision;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::stored::definition::{Definition, IndexSpec};
@@ -39,6 +39,7 @@ pub async fn alter_with(
         Result::Ok(Some(altered).filter(|it| !latest.gives_all_of(it, &table.metadata)))
     };
     if wanted(index.latest())?.is_none() {
+        confirm(catalog, &index).await?;
         return Ok((index.latest().clone(), index.latest().clone()));
     }
     require_known_columns(&index)?;
@@ -55,16 +56,31 @@ pub async fn alter_with(
             registration.alter(if calls_off { serving.clone() } else { altered });
             registration.is_unwitnessed = !is_witnessed;
             last_try = Some((latest.clone(), registration.latest().id));
+        } else {
+            registration.confirm_definition();
         }
         Ok(latest)
     };
     let (before, altered) = index.decide(catalog, change).await?;
-    if index.may_commit()
-        && let Err(error) = stamp(&altered.consenting(catalog), table, &altered).await
-    {
-        tracing::warn!(%error, "the alter holds, but the table does not record it yet");
-    }
+    record_decision(catalog, &index, &altered).await;
     Ok((before, altered.latest().clone()))
+}
+
+/// An alter that changes nothing is a decision all the same, where the table may make one. It needs
+/// no witness.
+async fn confirm(catalog: &Catalog, index: &Index) -> Result<()> {
+    if index.awaits_upgrade()
+        || !index.registration.binding.is_to(&index.table.name, index.address())
+    {
+        return Ok(());
+    }
+    let confirm = |stored: &mut Registration| {
+        if stored.latest().id == index.latest().id {
+            stored.confirm_definition();
+        }
+        Ok(())
+    };
+    index.amend(catalog, confirm).await.map(drop)
 }
 
 /// An alter removes the columns that it cannot find. Fails if indexers at an address that is not bound

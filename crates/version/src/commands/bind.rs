@@ -7,7 +7,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::choosing::finish_choice;
-use crate::commands::stamping::{attach, prepare};
+use crate::commands::stamping::{attach, gets_its_stamp, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, indexes_within, load_as_listed};
@@ -21,7 +21,8 @@ use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
-use crate::stored::registry::{Life, Registration, Registry};
+use crate::stored::consent::Consent;
+use crate::stored::registry::{Binding, Life, Registration, Registry};
 
 /// What [`bind`] is asked for.
 #[derive(Debug, Clone, Copy, Default)]
@@ -67,8 +68,7 @@ pub async fn bind(
     upgrade::store(catalog, &table, &file, Occasion::Bind(chosen.id)).await?;
     let generation = generation_of(&table, &chosen).await?;
     let mut planned = Registration::clone(&chosen);
-    planned.forget_a_lost_consent(&table);
-    planned.bind(name.clone(), address, options.adds);
+    rebind(&mut planned, &table, address, options.adds);
     prepare(catalog, &table, &mut planned).await?;
     let former = former_index(catalog, &table, chosen.id).await?;
     let (former, former_elsewhere) = match former {
@@ -84,10 +84,7 @@ pub async fn bind(
             .filter(|it| it.life != Life::Purged)
             .map(Arc::unwrap_or_clone)
             .ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
-        index.forget_a_lost_consent(&table);
-        index.bind(name.clone(), address, options.adds);
-        index.binding.is_stamped = planned.binding.is_stamped;
-        index.binding.awaits_stamp = planned.binding.awaits_stamp;
+        rebind(&mut index, &table, address, options.adds);
         index.binding.waived_generation = generation;
         index.notes = index.notes.with_those_of(&doubts);
         index.notes.databases.extend(planned.notes.databases.clone());
@@ -106,7 +103,7 @@ pub async fn bind(
         };
         RegistryFile::beside(&table, &former.location).update(supersede).await?;
     }
-    if !attach(catalog, &table, &bound).await? {
+    if !attach(&bound.consenting(catalog), &table, &bound).await? {
         return Err(Error::Invalid(format!(
             "{name} names another index, and no commit has changed that: run `lakepin index bind \
              {name} --index {}` again with the right to commit",
@@ -117,6 +114,17 @@ pub async fn bind(
         // An indexer does that once the earlier ones have stopped.
         Ok(_) | Err(Error::InUse(_)) => Ok(chosen),
         Err(error) => Err(error),
+    }
+}
+
+/// A consent ends here if the table no longer shows it, since it could not tell against it once it has another stamp.
+fn rebind(index: &mut Registration, table: &Table, address: &str, adds: bool) {
+    index.bind(table.name.clone(), address, adds);
+    let Binding { commits, expects_a_stamp, .. } = index.binding;
+    if properties::stamp(table).is_none() && matches!(commits, Consent::On(_)) {
+        index.choose(Consent::Off, false);
+    } else if expects_a_stamp != gets_its_stamp(index, table, address) {
+        index.choose(commits, !expects_a_stamp);
     }
 }
 

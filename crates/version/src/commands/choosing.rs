@@ -1,10 +1,13 @@
 //! Turns commits on or off.
 
+use std::sync::Arc;
+
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
 use crate::commands::rights::require_right;
 use crate::commands::stamping::{
-    Parting, attach, has_traces, ordered, prepare, remove_last_guard, strip,
+    Parting, attach, attach_anew, gets_its_stamp, has_traces, ordered, prepare, remove_last_guard,
+    strip,
 };
 use crate::commands::withdrawing::withdraw_from_dropped;
 use crate::commits::reloaded;
@@ -15,7 +18,7 @@ use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::tags::{has_two_endless_tags, last_guard};
 use crate::rules::properties;
 use crate::stored::consent::Consent;
-use crate::stored::registry::{Binding, Registration};
+use crate::stored::registry::{Registration, Registry};
 use crate::witness::{Proof, require_no_clone};
 
 /// What [`choose_commits`] is asked for.
@@ -84,16 +87,26 @@ async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> R
     require_right(catalog, index).await?;
     // The operator may be ending the commits because no more are safe.
     require_no_clone(catalog, index, Proof::Forbidden, choice.needs_no_witness).await?;
-    if !index.awaits_upgrade() {
+    // Only this command may stamp a table that has no stamp, so that cannot wait for the upgrade.
+    let needs_a_stamp = choice.commits && properties::stamp(table).is_none();
+    if index.registration.is_of_format_7 || needs_a_stamp {
+        if choice.commits {
+            index.store_upgrade(catalog).await?;
+        }
         index.store.forget_choices().await?;
-        return carry_out(catalog, index, consent).await.map(|()| Chosen::Now);
+        let chosen = match choice.commits {
+            true => {
+                attach_anew(catalog, table, &*give(catalog, index, consent).await?).await.map(drop)
+            }
+            false => withdraw(catalog, index).await,
+        };
+        return chosen.map(|()| Chosen::Now);
     }
     index.store.add_choice(catalog.fingerprint(), consent).await?;
     // The commit comes now, when the operator expects it. It is made again at the upgrade only if earlier
     // indexers have gone on committing, or have no registry and so need the properties.
     if !choice.commits && !index.awaits_migration() {
-        index.leave_pointer(catalog).await;
-        end_commits(catalog, table, true, Parting::InPlace).await?;
+        withdraw(catalog, index).await?;
     } else if !choice.commits && !has_two_endless_tags(table) {
         end_commits(catalog, table, true, Parting::GuardOnly).await?;
     }
@@ -104,14 +117,17 @@ async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> R
 /// comes before whatever goes by the consent.
 pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
     let binding = &index.registration.binding;
-    if !(is_open(binding) && binding.is_to(&index.table.name, catalog.fingerprint())) {
+    if !(is_open(index) && binding.is_to(&index.table.name, catalog.fingerprint())) {
         return Ok(false);
     }
     let waiting = index.store.waiting_choice(|it| binding.has_address(it)).await?;
-    let Some(consent) = waiting else { return Ok(false) };
+    // A restore can bring back one that a later `off` has overruled.
+    let is_due = |it: &Consent| binding.commits == Consent::Unasked || *it == Consent::Off;
+    let Some(consent) = waiting.filter(is_due) else { return Ok(false) };
     index.store_upgrade(catalog).await?;
     let upgraded = Index::load(catalog, &index.table.name).await?;
-    if upgraded.registration.id != index.registration.id || !is_open(&upgraded.registration.binding)
+    if upgraded.registration.id != index.registration.id
+        || upgraded.registration.binding.commits != binding.commits
     {
         return Ok(true);
     }
@@ -127,55 +143,73 @@ pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
 }
 
 /// Whether no choice has been carried out to its end.
-fn is_open(binding: &Binding) -> bool {
-    binding.commits == Consent::Unasked || (binding.commits == Consent::Off && binding.is_stamped)
+fn is_open(index: &Index) -> bool {
+    let commits = index.registration.binding.commits;
+    commits == Consent::Unasked || (commits == Consent::Off && index.has_left_traces())
 }
 
+/// A consent that has waited stamps no table that has lost its stamp, since an `off` may have followed it.
 async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result<()> {
-    let (table, mut planned) = (&index.table, Registration::clone(&index.registration));
-    // An indexer that was paused must not overwrite a later choice with one that has waited.
-    let require_no_other = |stored: &Registration| {
-        let is_ours =
-            [index.registration.binding.commits, consent].contains(&stored.binding.commits);
-        is_ours
-            .then_some(())
-            .ok_or_else(|| LakeError::Conflict("commits were chosen anew meanwhile".into()))
-    };
-    if consent != Consent::Off {
-        planned.binding.name = Some(table.name.clone());
-        planned.binding.commits = consent;
-        prepare(catalog, table, &mut planned).await?;
-        let give = |stored: &mut Registration| {
-            require_no_other(stored)?;
-            stored.binding.commits = consent;
-            stored.binding.is_stamped |= planned.binding.is_stamped;
-            stored.binding.awaits_stamp = planned.binding.awaits_stamp;
-            stored.revision += 1;
-            Ok(())
-        };
-        return attach(catalog, table, &index.decide(catalog, give).await?.1).await.map(drop);
+    if consent == Consent::Off {
+        return withdraw(catalog, index).await;
     }
-    // The registry comes first, so that no planner puts back what the commit removes.
-    let withdraw = |stored: &mut Registration| {
-        require_no_other(stored)?;
-        stored.revision += u64::from(stored.binding.commits != Consent::Off);
-        stored.binding.commits = Consent::Off;
-        Ok(())
-    };
-    index.decide(catalog, withdraw).await?;
+    let given = give(catalog, index, consent).await?;
+    if properties::stamp(&index.table).is_some() {
+        attach(&given.consenting(catalog), &index.table, &given).await?;
+    }
+    Ok(())
+}
+
+/// Registers the `consent`.
+async fn give(catalog: &Catalog, index: &Index, consent: Consent) -> Result<Arc<Registration>> {
+    let mut planned = Registration::clone(&index.registration);
+    planned.binding.name = Some(index.table.name.clone());
+    planned.binding.commits = consent;
+    prepare(catalog, &index.table, &mut planned).await?;
+    let is_stamped = gets_its_stamp(&planned, &index.table, index.address());
+    Ok(index.decide(catalog, |stored| choose(stored, index, consent, is_stamped)).await?.1)
+}
+
+/// The registry comes first, so that no planner puts back what the last commit removes.
+async fn withdraw(catalog: &Catalog, index: &Index) -> Result<()> {
+    match index.awaits_upgrade() {
+        true => withdraw_in_place(catalog, index).await?,
+        false => {
+            _ = index.decide(catalog, |stored| choose(stored, index, Consent::Off, false)).await?
+        }
+    }
     // Once the stamp is gone, only this leads to the index.
     index.leave_pointer(catalog).await;
-    let table = reloaded(catalog, table).await?;
-    if properties::stamp(&table).is_none_or(|id| id == planned.id) {
+    let table = reloaded(catalog, &index.table).await?;
+    if properties::stamp(&table).is_none_or(|id| id == index.registration.id) {
         end_commits(catalog, &table, true, Parting::InPlace).await?;
     }
-    let unstamp = |stored: &mut Registration| {
-        if stored.binding.commits == Consent::Off && stored.binding.is_stamped {
-            (stored.binding.is_stamped, stored.revision) = (false, stored.revision + 1);
-        }
-        Ok(())
+    Ok(())
+}
+
+/// Tells an earlier release in its own format that the stamp goes. Its indexers then stop committing, and its
+/// nodes go by the table's name.
+async fn withdraw_in_place(catalog: &Catalog, index: &Index) -> Result<()> {
+    let withdraw = |_: &mut Registry, stored: &mut Registration| {
+        // Release 0.5.0 would drop the choice, so that waits for the upgrade.
+        let consent = if stored.is_of_format_7 { Consent::Off } else { stored.binding.commits };
+        choose(stored, index, consent, false)
     };
-    index.decide(catalog, unstamp).await.map(drop)
+    index.write_registry(catalog, withdraw).await.map(drop)
+}
+
+/// An indexer that was paused must not overwrite a later choice than that of `index` with one that has waited.
+fn choose(
+    stored: &mut Registration,
+    index: &Index,
+    consent: Consent,
+    expects_a_stamp: bool,
+) -> Result<()> {
+    if ![index.registration.binding.commits, consent].contains(&stored.binding.commits) {
+        return Err(LakeError::Conflict("commits were chosen anew meanwhile".into()).into());
+    }
+    stored.choose(consent, expects_a_stamp);
+    Ok(())
 }
 
 async fn end_commits(

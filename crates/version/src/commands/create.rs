@@ -6,7 +6,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
 use crate::commands::choosing::{CommitChoice, choose_commits};
 use crate::commands::purging::purge;
-use crate::commands::stamping::{attach, may_stamp, prepare};
+use crate::commands::stamping::{attach, attach_anew, may_stamp, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, load_as_listed, twins_of};
@@ -14,6 +14,7 @@ use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::locations::{homes_of, parent_of};
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
+use crate::storage::old_indexers::outwait_on;
 use crate::storage::registries::restore_registries;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::store::IndexStore;
@@ -60,6 +61,7 @@ pub async fn create_with(
     let wanted = Definition::new(catalog, &table, spec)?;
     let mut new = Registration::new(wanted.clone(), table.name.clone(), catalog.fingerprint());
     new.binding.commits = Consent::of(allows_commits, &table);
+    new.binding.expects_a_stamp = may_stamp(catalog, &table, &new);
     new.notes.folders = Some(Accepted::present(&table));
     restore_registries(catalog, &table).await?;
     if let Standing::Owns(index) = Index::find(catalog, table.clone()).await? {
@@ -68,18 +70,24 @@ pub async fn create_with(
         if is_own && (index.is_bound() || lies_as_wanted(catalog, index.latest(), &wanted)) {
             return accept(catalog, &index, &wanted, options).await;
         }
-        if is_own && may_stamp(catalog, &table, &new) {
+        if is_own && new.binding.expects_a_stamp {
             require_another_catalog(&new.stamping(catalog), &index, needs_no_witness).await?;
         }
     }
     prepare(catalog, &table, &mut new).await?;
     let file = RegistryFile::beside(&table, &new.location);
     upgrade::store(catalog, &table, &file, Occasion::Create).await?;
-    if !new.binding.is_stamped {
+    outwait_on(file.storage(), &file.read().await?).await?;
+    if !new.binding.expects_a_stamp {
         new.binding.earlier_names.extend(earlier_names(catalog, &table).await?);
     }
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
-    if attach(catalog, &table, &index).await? {
+    // An overlapping call may have declared it, with a consent that is not ours to carry out.
+    let is_attached = match allows_commits {
+        true => attach_anew(catalog, &table, &index).await?,
+        false => attach(&index.consenting(catalog), &table, &index).await?,
+    };
+    if is_attached {
         return Ok(index.latest().clone());
     }
     if let Some(unused) =
@@ -132,19 +140,20 @@ async fn accept(
         return Err(Error::AlreadyIndexed(name.clone()));
     }
     let is_bound = index.is_bound() && binding.has_name(name);
-    let lacks_consent =
-        binding.commits.objection(table).is_some() || registration.has_lost_its_stamp(table);
-    if allows_commits && (lacks_consent || index.has_missed_an_old_trino().await?) {
+    let is_bare = properties::stamp(table).is_none();
+    let lacks_consent = binding.commits.objection(table).is_some() || is_bare;
+    if allows_commits && (lacks_consent || index.has_missed_an_old_engine().await?) {
         let choice = CommitChoice { commits: true, removes_guard: false, needs_no_witness };
         choose_commits(catalog, name, choice).await?;
-    } else if index.is_bound() && !binding.is_stamped {
+    } else if index.is_bound() && (is_bare || !binding.expects_a_stamp) {
         index.leave_pointer(catalog).await;
     } else if is_bound
         && index.may_commit()
         && properties::folder(table).as_ref() != Some(&registration.location)
     {
         require_no_clone(catalog, index, Proof::Forbidden, needs_no_witness).await?;
-        attach(catalog, table, &index.amend(catalog, |_| Ok(())).await?.1).await?;
+        let ((), healed) = index.amend(catalog, |_| Ok(())).await?;
+        attach(&healed.consenting(catalog), table, &healed).await?;
     }
     Ok(index.latest().clone())
 }

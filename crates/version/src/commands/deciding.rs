@@ -26,7 +26,7 @@ pub(crate) async fn require_decision(
         true => Index::load(catalog, &index.table.name).await?,
         false => index.clone(),
     };
-    if now.has_stale_traces() || now.has_missed_an_old_trino().await? {
+    if now.has_stale_traces() || now.has_missed_an_old_engine().await? {
         let name = &index.table.name;
         return Err(Error::Invalid(format!(
             "{name} still records its index, but lakepin makes no commits that would keep that up to \

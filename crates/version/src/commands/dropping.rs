@@ -185,9 +185,8 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index, options: DropOptions) 
         if !forces {
             refuse_to_strand(stored.notes.kept_names().difference(&checked).map(|it| it.0))?;
         }
-        stored.forget_a_lost_consent(&index.table);
         // Indexers take a missing stamp for the sign that the drop was made in their own catalog.
-        stored.binding.is_stamped &= stamp == Some(stored.id);
+        stored.binding.expects_a_stamp = stamp == Some(stored.id);
         stored.end(life);
         stored.is_unwitnessed = !is_witnessed;
         stored.dropped_in.clone_from(&dropped_in);

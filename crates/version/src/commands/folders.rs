@@ -3,9 +3,11 @@
 use lakepin_lake::{Catalog, TableName};
 
 use crate::commands::deciding::require_decision;
+use crate::commands::stamping::record_decision;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::stored::accepted::Accepted;
+use crate::stored::registry::Registration;
 
 /// Withdraws the folders that are `removed` from the index of the table `name`, and accepts the `added`
 /// ones. That rebuilds nothing.
@@ -17,20 +19,26 @@ pub async fn change_folders(
 ) -> Result<()> {
     let index = Index::load(catalog, name).await?;
     require_decision(catalog, &index, needs_no_witness).await?;
-    let table = &index.table;
-    let decided = index.decide(catalog, |stored| {
-        let known = stored.notes.folders.get_or_insert_with(|| Accepted::present(table));
-        let mut folders = known.folders(table);
-        for folder in removed {
-            if !folders.remove(folder)? {
-                return Err(Error::Invalid(format!(
-                    "no accepted folder is {folder} or lies in it: `lakepin index folders {name}` lists them"
-                )));
-            }
+    let (table, mut listed) = (&index.table, index.folders());
+    let mut unlisted = None;
+    for folder in removed {
+        if !listed.remove(folder)? {
+            unlisted.get_or_insert(folder);
         }
-        added.iter().try_for_each(|folder| folders.add(folder))?;
-        *known = known.changed_to(folders);
-        Ok(())
-    });
-    decided.await.map(drop)
+    }
+    // A restore may have undone its acceptance, which a running indexer is about to write back.
+    let (added, removed) = unlisted.map_or((added, removed), |it| (&[], std::slice::from_ref(it)));
+    let decide = |stored: &mut Registration| {
+        let known = stored.notes.folders.get_or_insert_with(|| Accepted::present(table));
+        removed.iter().try_for_each(|folder| known.decide(table, folder, false))?;
+        added.iter().try_for_each(|folder| known.decide(table, folder, true))
+    };
+    let ((), decided) = index.decide(catalog, decide).await?;
+    if let Some(folder) = unlisted {
+        return Err(Error::Invalid(format!(
+            "no accepted folder is {folder} or lies in it: `lakepin index folders {name}` lists them"
+        )));
+    }
+    record_decision(catalog, &index, &decided).await;
+    Ok(())
 }

@@ -8,7 +8,7 @@ use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
 use crate::commands::choosing::finish_choice;
-use crate::commands::stamping::{consenting, is_worth_another_try};
+use crate::commands::stamping::{consenting, is_worth_another_try, record_decision};
 use crate::commits::{endless_tag, last_pair, reloaded, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
@@ -18,7 +18,8 @@ use crate::index::resolve::resolve;
 use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::seal::TagSeal;
 use crate::metadata::tags::{
-    OwnTag, is_our_name, last_guard, last_post, may_tag, new_anchor, tagged_snapshot, tags,
+    OwnTag, guarded_index, is_our_name, last_guard, last_post, may_tag, new_anchor,
+    tagged_snapshot, tags,
 };
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
@@ -29,8 +30,8 @@ use crate::witness::{Proof, require_no_clone};
 /// Keeps a snapshot that the index serves or will under `name`, and returns its id. That is by default the
 /// snapshot of an engine's tag with this name, or else the newest indexed. Asking twice is fine.
 ///
-/// From now on the name has the definition that the snapshot is served with. If lakepin may commit, it also
-/// sets the tag, with an endless age. If not, an engine must have set it.
+/// From now on the name has [one definition](first_note). If lakepin may commit, it also sets the tag, with an
+/// endless age. If not, an engine must have set it.
 pub async fn keep(
     catalog: &Catalog,
     table: &Table,
@@ -74,10 +75,14 @@ pub async fn keep_with(
     let (note, mut record) = write_note(catalog, &index, name, id, committing.is_some()).await?;
     let Some(committing) = committing else { return Ok(id) };
     if let Some(note) = note {
-        record.notes.keep(name, note);
+        keep_unless_kept(&mut record, name, note);
     }
-    let (record, seal) = (index.may_commit().then_some(&record), note.and_then(|it| it.seal));
-    match set_tag(&committing, &index.table, record, name, id, seal).await {
+    let (recorded, seal) = (index.may_commit().then_some(&record), note.and_then(|it| it.seal));
+    match set_tag(&committing, &index.table, recorded, name, id, seal).await {
+        // The registry then gets the very decision that the table has recorded.
+        Ok(now) if seal_in(&now, name) == seal => {
+            confirm(catalog, &index.with_registration(&record), &now, name).await?
+        }
         Ok(now) => confirm(catalog, &index, &now, name).await?,
         Err(Error::Lake(error @ LakeError::Denied(_))) if tagged.is_some() && note.is_some() => {
             tracing::warn!(%error, "the name is kept, but its tag stays as the engine has set it");
@@ -145,6 +150,25 @@ fn standing_note(index: &Index, log: &Versions, name: &str, id: i64) -> Option<T
     index.served_tag(log, name).or_else(|| index.registration.notes.by_name(name, id))
 }
 
+/// What `name` gets if it has none: the definition of its snapshot, or for an engine's tag the one that serves now.
+/// Only the table outlasts a restore, and it does not show which definition a snapshot had. In this way, to repeat
+/// the lost commands in their order gives each name what it had.
+fn first_note(index: &Index, log: &Versions, name: &str, id: i64) -> Option<TagNote> {
+    let present = index.present_note(log, id)?;
+    let is_an_engines = tagged_snapshot(&index.table, name) == Some(id);
+    Some(match is_an_engines {
+        true => TagNote { definition: Some(index.definition().id), ..present },
+        false => present,
+    })
+}
+
+fn keep_unless_kept(index: &mut Registration, name: &str, note: TagNote) {
+    if !index.notes.kept_note(name).is_some_and(|it| it.is_like(&note)) {
+        index.notes.keep(name, note);
+        index.notes.decide_on(name);
+    }
+}
+
 /// Notes what `name` is to be searched with, and returns that with the registration. It comes before a new
 /// tag, so that the planner spares its version, but holds by name only once the table has the tag.
 async fn write_note(
@@ -155,7 +179,7 @@ async fn write_note(
     commits: bool,
 ) -> Result<(Option<TagNote>, Registration)> {
     let log = Versions::load(&index.state, &index.store).await?;
-    let present = index.present_note(&log, id);
+    let present = first_note(index, &log, name, id);
     if !commits && present.or(standing_note(index, &log, name, id)).is_none() {
         let cause = "is older than the index, so it cannot be searched";
         return Err(Error::NoSuchSnapshot(format!("snapshot {id} {cause}")));
@@ -167,6 +191,7 @@ async fn write_note(
         let note = note.map(|it| *stored.notes.add_tag(name, it));
         if let Some(note) = note.filter(|_| index.table.refs.contains_key(name)) {
             stored.notes.keep(name, note);
+            stored.notes.decide_on(name);
         }
         Ok(note)
     };
@@ -182,7 +207,7 @@ async fn confirm(catalog: &Catalog, index: &Index, table: &Table, name: &str) ->
     let write = |stored: &mut Registration| {
         let sealed = stored.notes.tags_on(name, id).filter(|it| it.seal == Some(seal));
         if let Some(&note) = sealed.max_by_key(|it| it.holds_by_name) {
-            stored.notes.keep(name, note);
+            keep_unless_kept(stored, name, note);
         }
         Ok(())
     };
@@ -229,6 +254,13 @@ pub async fn require_keepable(
         return Err(Error::Invalid(format!(
             "`{name}` was kept with an earlier definition, and its tag was lost: `lakepin keep` brings it \
              back for --ref, and its --release frees the name"
+        )));
+    }
+    let first = first_note(&index, &log, name, snapshot_id).and_then(|it| it.definition);
+    if !is_served && first != present {
+        return Err(Error::Invalid(format!(
+            "the index was altered after the snapshot of the tag `{name}`, which would get today's definition: \
+             run `lakepin keep` with that name, and then search it with --ref"
         )));
     }
     Ok(is_served)
@@ -316,7 +348,11 @@ pub async fn release_with(
 ) -> Result<i64> {
     let (mut table, mut index) = (table.clone(), own_index(catalog, table).await?);
     // The upgrade gives a note to a tag that has had none.
-    let has_note = |it: &Index| noted_snapshot(it, name).is_some() || it.awaits_upgrade();
+    let has_note = |it: &Index| {
+        noted_snapshot(it, name).is_some()
+            || it.by_seal(name).is_some()
+            || !it.registration.is_of_format_7
+    };
     let ends_a_note = index.as_ref().is_some_and(has_note);
     if let Some(found) = &index {
         if ends_a_note {
@@ -358,16 +394,22 @@ pub async fn release_with(
     let Some(index) = noting else { return Ok(snapshot_id) };
     let end = |stored: &mut Registration| {
         stored.notes.release(name);
-        if let Some(sealed) = index.by_seal(name).filter(|_| !is_gone) {
-            stored.notes.void(name, sealed);
+        // If the tag stays, not even its seal may lead to its note.
+        if let Some(sealed) = index.by_seal(name) {
+            stored.notes.add_tag(name, sealed.undecided()).is_void |= !is_gone;
         }
+        stored.notes.decide_on(name);
         Ok(())
     };
-    match index.amend(catalog, end).await {
+    let ((), released) = match index.amend(catalog, end).await {
         // The tag has gone, and an index that was dropped meanwhile keeps nothing.
         Err(Error::NotIndexed(_)) if is_gone => return Ok(snapshot_id),
         outcome => outcome?,
     };
+    // Without our guard the table has just got a last pair, which that commit would replace by a lone tag.
+    if guarded_index(table) == Some(released.id) {
+        record_decision(catalog, index, &released).await;
+    }
     if is_gone {
         // Another command may have kept the name again in between.
         confirm(catalog, index, &reloaded(catalog, table).await?, name).await?;

@@ -109,7 +109,10 @@ impl Orphan {
             let its = index_of(catalog, table.clone()).await?;
             // Its processes may have another --index-location, or read what this one may not.
             let may_have_it = match index {
-                Some(index) => !index.binding.is_stamped && index.binding.has_name(&table.name),
+                Some(Registration { binding, .. }) => {
+                    binding.has_name(&table.name)
+                        && !(binding.expects_a_stamp && properties::stamp(table).is_some())
+                }
                 None => properties::stamp(table) == Some(self.id),
             };
             if may_have_it || its.as_ref().is_some_and(|its| its.id == self.id) {

@@ -87,13 +87,13 @@ pub(crate) async fn purge(
         return Ok(false);
     }
     let decide = |registry: &mut Registry| {
-        let mut stored = registry.get(index.id).map_or(index, |stored| stored).clone();
-        if stored.life == Life::Purged || stored.revision > index.revision {
+        let stored = registry.get(index.id).map_or(index, |stored| stored);
+        if stored.life == Life::Purged || !index.is_up_to(stored) {
             return Ok(stored.life == Life::Purged);
         }
-        stored.revision = index.revision;
-        stored.end(Life::Purged);
-        registry.put(stored);
+        let mut purged = stored.with_copy(index);
+        purged.end(Life::Purged);
+        registry.put(purged);
         Ok(true)
     };
     let is_purged = file.update(decide).await?;

@@ -1,16 +1,11 @@
 //! Whether a command's table is the one that an index belongs to, and what to do if not.
 
-use std::time::Duration;
-
 use lakepin_lake::Catalog;
-use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::lookup::Right;
-use crate::times::LEASE_LIFE;
-
-const POLL: Duration = Duration::from_millis(500);
+use crate::witness::is_rename_seen;
 
 /// Fails unless the [rules](crate::rules::lookup) let a command on its table decide about `index`.
 pub(crate) async fn require_right(catalog: &Catalog, index: &Index) -> Result<()> {
@@ -40,18 +35,4 @@ pub(crate) async fn require_right(catalog: &Catalog, index: &Index) -> Result<()
              if it was restored, let an indexer catch up, or run {bind}"
         ),
     }))
-}
-
-/// A planner that sees a rename gives up its lease, or records the new name.
-async fn is_rename_seen(catalog: &Catalog, index: &Index) -> Result<bool> {
-    let (name, began) = (&index.table.name, Instant::now());
-    while index.store.has_planner().await?
-        && !Index::load(catalog, name).await?.registration.binding.has_name(name)
-    {
-        if began.elapsed() > LEASE_LIFE + POLL * 4 {
-            return Ok(false);
-        }
-        sleep(POLL).await;
-    }
-    Ok(true)
 }

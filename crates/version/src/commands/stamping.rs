@@ -46,7 +46,7 @@ pub(crate) async fn consenting(
     for index in indexes {
         withheld = match index.objection_to_commits(table, catalog.fingerprint()) {
             Some(objection) => objection,
-            None if index.has_missed_an_old_trino(table, &cleared).await? => Withheld::OldTrino,
+            None if index.has_missed_an_old_engine(table, &cleared).await? => Withheld::OldEngine,
             None => return Ok(index.consenting_after(catalog, cleared)),
         };
     }
@@ -55,6 +55,12 @@ pub(crate) async fn consenting(
 
 pub(crate) fn may_stamp(catalog: &Catalog, table: &Table, index: &Registration) -> bool {
     index.objection_to_a_stamp(table, catalog.fingerprint()).is_none()
+}
+
+/// Whether `table` has the stamp of `index`, or a command at `address` may set it.
+pub(crate) fn gets_its_stamp(index: &Registration, table: &Table, address: &str) -> bool {
+    properties::stamp(table) == Some(index.id)
+        || index.objection_to_a_stamp(table, address).is_none()
 }
 
 /// `catalog`, for the one commit by which the operator has lakepin take its traces out of a table. Unless
@@ -80,8 +86,8 @@ pub(crate) fn stamp_stays(Table { name, .. }: &Table) -> Error {
     ))
 }
 
-/// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot
-/// be, and the stamp of another index would then hide it.
+/// Notes where `table` lies in an `index` that has just been bound to it. Fails if that cannot be
+/// stamped, and the stamp of another index would then hide it.
 pub(crate) async fn prepare(
     catalog: &Catalog,
     table: &Table,
@@ -89,10 +95,8 @@ pub(crate) async fn prepare(
 ) -> Result<()> {
     index.notes.homes.insert(table.metadata.location().to_owned());
     note_database(&mut index.notes, catalog, instance_of(catalog, table).await);
-    let stamp = properties::stamp(table);
-    index.binding.is_stamped = may_stamp(catalog, table, index) || stamp == Some(index.id);
-    index.binding.awaits_stamp = index.binding.is_stamped && stamp != Some(index.id);
-    let Some(stamp) = stamp.filter(|_| !index.binding.is_stamped) else { return Ok(()) };
+    let stays = |stamp: &_| *stamp != index.id && !may_stamp(catalog, table, index);
+    let Some(stamp) = properties::stamp(table).filter(stays) else { return Ok(()) };
     let registries = registries_of(catalog, table).await?;
     let counts_in = |registry: &Registry| {
         let stamped = registry.get(stamp).filter(|it| it.is_live());
@@ -104,43 +108,57 @@ pub(crate) async fn prepare(
     Ok(())
 }
 
-/// Stamps `table` for an `index` that was [prepared](prepare) and registered, or else registers that
-/// the catalog takes no commits. Says whether the index now serves the table.
+/// Stamps `table` for an `index` that was [prepared](prepare) and registered, through a `catalog` that permits
+/// that. Says whether the index now serves the table.
 pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
+    if may_stamp(catalog, table, index) {
+        unless_denied(|| stamp(catalog, table, index)).await?;
+    }
+    is_attached(catalog, table, index).await
+}
+
+/// The same for the command that has just given `index` its consent, and so may stamp a table that has no stamp.
+/// If the catalog refuses that, the index expects none.
+pub(crate) async fn attach_anew(
+    catalog: &Catalog,
+    table: &Table,
+    index: &Registration,
+) -> Result<bool> {
     let stamping = index.stamping(catalog);
     if may_stamp(catalog, table, index)
         && !unless_denied(|| stamp(&stamping, table, index)).await?
         && properties::stamp(table) != Some(index.id)
     {
-        let unstamp = |registry: &mut Registry| {
-            if let Some(stored) = registry.get(index.id).filter(|it| it.binding.is_stamped) {
-                let mut unstamped = Registration::clone(stored);
-                (unstamped.binding.is_stamped, unstamped.revision) = (false, stored.revision + 1);
-                registry.put(unstamped);
+        let end = |registry: &mut Registry| {
+            let is_ours = |it: &&Arc<Registration>| it.binding.commits == index.binding.commits;
+            if let Some(stored) = registry.get(index.id).filter(is_ours) {
+                let mut refused = Registration::clone(stored);
+                refused.choose(index.binding.commits, false);
+                registry.put(refused);
             }
             Ok(())
         };
-        RegistryFile::beside(table, &index.location).update(unstamp).await?;
+        RegistryFile::beside(table, &index.location).update(end).await?;
     }
+    is_attached(catalog, table, index).await
+}
+
+async fn is_attached(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
     let found = Index::find(catalog, catalog.load(&table.name).await?).await?;
     let Standing::Owns(found) = found else { return Ok(false) };
-    if found.registration.id == index.id && found.has_got_its_stamp() {
-        let seen = |registry: &mut Registry| {
-            if let Some(stored) =
-                registry.get(index.id).filter(|it| it.revision == found.registration.revision)
-            {
-                let mut seen = Registration::clone(stored);
-                seen.binding.awaits_stamp = false;
-                registry.put(seen);
-            }
-            Ok(())
-        };
-        RegistryFile::beside(table, &index.location).update(seen).await?;
-    }
-    if found.registration.id == index.id || !found.registration.binding.is_stamped {
+    if found.registration.id == index.id || !found.registration.binding.expects_a_stamp {
         found.leave_pointer(catalog).await;
     }
     Ok(found.registration.id == index.id)
+}
+
+/// Has the table of `index` record what was just `decided`, if it gets commits. A planner makes up for a failure.
+pub(crate) async fn record_decision(catalog: &Catalog, index: &Index, decided: &Registration) {
+    if index.may_commit()
+        && let Err(error) = stamp(&decided.consenting(catalog), &index.table, decided).await
+    {
+        tracing::warn!(%error, "the change holds, but the table does not record it yet");
+    }
 }
 
 /// Says whether the `commit` was made.
@@ -158,11 +176,7 @@ async fn unless_denied<F: Future<Output = lakepin_lake::Result<()>>>(
 }
 
 /// Gives `table` the stamp and the record of `index`, through a `catalog` that permits that.
-pub(crate) async fn stamp(
-    catalog: &Catalog,
-    table: &Table,
-    index: &Registration,
-) -> lakepin_lake::Result<()> {
+async fn stamp(catalog: &Catalog, table: &Table, index: &Registration) -> lakepin_lake::Result<()> {
     let mut tries = 0;
     loop {
         tries += 1;
@@ -193,11 +207,14 @@ async fn try_to_stamp(
     table: &Table,
     index: &Registration,
 ) -> lakepin_lake::Result<()> {
+    // Another command may have recorded a later decision while this one was held up.
     let record = properties::record(table).ok().flatten();
-    let updates = properties::stamping(table, index);
-    if updates.is_empty()
-        || record.is_some_and(|it| it.id == index.id && it.revision > index.revision)
-    {
+    let later = record.filter(|it| it.id == index.id && it.has_news_for(index));
+    let updates = properties::stamping(
+        table,
+        &later.map_or_else(|| index.clone(), |it| index.with_copy(&it)),
+    );
+    if updates.is_empty() {
         return Ok(());
     }
     // Only the planner may move its guard, which protects the snapshots that are being served.

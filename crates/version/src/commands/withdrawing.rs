@@ -21,7 +21,7 @@ pub(super) async fn withdraw_from_dropped(catalog: &Catalog, table: &Table) -> R
     let withdraw = |registry: &mut Registry| {
         for index in registry.indexes().iter().filter(|it| consents(it)).cloned().collect_vec() {
             let mut index = Registration::clone(&index);
-            (index.binding.commits, index.revision) = (Consent::Off, index.revision + 1);
+            index.choose(Consent::Off, index.binding.expects_a_stamp);
             registry.put(index);
         }
         Ok(())

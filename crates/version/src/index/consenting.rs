@@ -14,45 +14,35 @@ use crate::rules::properties;
 use crate::stored::consent::{Consent, Withheld};
 use crate::stored::registry::Registration;
 
-/// The last state of a table in whose past this process has found no old Trino.
+/// The last state of a table in whose past this process has found no old engine.
 #[derive(Clone, Default)]
 pub(crate) struct Cleared(Arc<Mutex<Option<Judged>>>);
 
 impl Registration {
-    /// Whether `table` no longer shows the consent. `index commits off` removes the stamp, and a restore of the
-    /// registry cannot bring that back. So only the operator's word puts a stamp on a table without one.
-    /// A drop removes the stamp too, and no table shows whether an `off` has followed that.
-    pub(crate) fn has_lost_its_stamp(&self, table: &Table) -> bool {
-        let was_stamped = self.binding.is_stamped && !self.binding.awaits_stamp;
-        (was_stamped || !self.is_live()) && properties::stamp(table).is_none()
-    }
-
-    /// Ends such a consent, before a decision after which the table could not tell against it.
-    pub(crate) fn forget_a_lost_consent(&mut self, table: &Table) {
-        if self.has_lost_its_stamp(table) && matches!(self.binding.commits, Consent::On(_)) {
-            self.binding.commits = Consent::Off;
-        }
-    }
-
     /// Why its consent allows no commit to `table` at `address`, if it does not.
+    ///
+    /// That also takes a stamp. `index commits off` and a drop remove it, and a restore of the registry cannot
+    /// bring it back, since only the command that gives a consent stamps a table without one.
     pub(crate) fn objection_to_commits(&self, table: &Table, address: &str) -> Option<Withheld> {
         let objection = self.objection_to_a_stamp(table, address);
-        objection.or_else(|| self.has_lost_its_stamp(table).then_some(Withheld::Unstamped))
+        let cause =
+            if self.binding.expects_a_stamp { Withheld::Unstamped } else { Withheld::Denied };
+        objection.or_else(|| properties::stamp(table).is_none().then_some(cause))
     }
 
     /// Whether a snapshot that has left `table` contradicts the consent. Nobody may have seen it, or the
     /// registry may have lost the suspension. It mostly makes no request.
-    pub(crate) async fn has_missed_an_old_trino(
+    pub(crate) async fn has_missed_an_old_engine(
         &self,
         table: &Table,
         cleared: &Cleared,
     ) -> lakepin_lake::Result<bool> {
         let read = |file: String| async move { table.earlier_metadata(&file).await };
-        self.finds_an_old_trino(table, cleared, read).await
+        self.finds_an_old_engine(table, cleared, read).await
     }
 
     /// The same for a caller that has its own way to `read` an earlier metadata file.
-    pub(crate) async fn finds_an_old_trino<
+    pub(crate) async fn finds_an_old_engine<
         F: Future<Output = lakepin_lake::Result<TableMetadata>>,
     >(
         &self,
@@ -97,8 +87,8 @@ impl Registration {
             let (index, cleared) = (index.clone(), cleared.clone());
             let mut withheld = objection(&index, &table, &address);
             async move {
-                if withheld.is_none() && index.has_missed_an_old_trino(&table, &cleared).await? {
-                    withheld = Some(Withheld::OldTrino);
+                if withheld.is_none() && index.has_missed_an_old_engine(&table, &cleared).await? {
+                    withheld = Some(Withheld::OldEngine);
                 }
                 Ok(withheld.map(|it| it.explain(&table)))
             }
@@ -123,54 +113,52 @@ impl Index {
     /// Why not.
     pub fn withheld(&self) -> Option<Withheld> {
         (self.registration.objection_to_commits(&self.table, &self.address))
-            .or((!self.registration.binding.is_stamped).then_some(Withheld::Denied))
+            .or((!self.registration.binding.expects_a_stamp).then_some(Withheld::Denied))
             .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
     }
 
     /// Whether only a snapshot that has expired stands in the way of commits.
-    pub(crate) async fn has_missed_an_old_trino(&self) -> Result<bool> {
+    pub(crate) async fn has_missed_an_old_engine(&self) -> Result<bool> {
         let Self { registration, table, .. } = self;
         Ok(self.may_commit()
-            && registration.has_missed_an_old_trino(table, &Cleared::default()).await?)
-    }
-
-    /// Whether the table shows the stamp that the registration still awaits.
-    pub(crate) fn has_got_its_stamp(&self) -> bool {
-        let Self { registration, table, .. } = self;
-        registration.binding.awaits_stamp && properties::stamp(table) == Some(registration.id)
+            && registration.has_missed_an_old_engine(table, &Cleared::default()).await?)
     }
 
     /// Whether its indexers commit to the table, for a node, whose own address need not be bound.
     pub fn gets_commits(&self) -> bool {
         match self.registration.binding.commits {
-            Consent::Unasked => self.awaits_upgrade() && has_a_live_guard(&self.table),
+            Consent::Unasked => !self.registration.is_of_format_7 && has_a_live_guard(&self.table),
             _ => {
-                self.registration.binding.is_stamped
-                    && !self.registration.has_lost_its_stamp(&self.table)
+                self.registration.binding.expects_a_stamp
+                    && properties::stamp(&self.table).is_some()
                     && matches!(self.withheld(), None | Some(Withheld::Unbound))
             }
         }
     }
 
-    /// Whether commits have ended, and the table still has their record or their guard. That record would
-    /// undo a later alter or drop, if the index's folder were lost.
-    pub fn has_stale_traces(&self) -> bool {
-        let (binding, table) = (&self.registration.binding, &self.table);
-        binding.is_stamped
-            && binding.commits.objection(table).is_some()
+    /// Whether the table has its record or its guard.
+    pub(crate) fn has_left_traces(&self) -> bool {
+        let table = &self.table;
+        properties::stamp(table).is_none_or(|id| id == self.registration.id)
             && (properties::folder(table).is_some() || has_a_live_guard(table))
+    }
+
+    /// Whether it has although commits have ended. That record would undo a later alter or drop, if the index's
+    /// folder were lost.
+    pub fn has_stale_traces(&self) -> bool {
+        self.registration.binding.commits.objection(&self.table).is_some() && self.has_left_traces()
     }
 
     /// Whether the table would come to harm if indexers went on without commits. An earlier release's guard
     /// may age out, or be the only ref, and [neither is safe](crate::metadata::gaps).
     pub(crate) fn awaits_a_choice(&self) -> bool {
-        let (binding, table) = (&self.registration.binding, &self.table);
-        let is_open = match binding.commits {
+        let table = &self.table;
+        let is_open = match self.registration.binding.commits {
             Consent::Unasked => true,
-            Consent::Off => !has_two_endless_tags(table),
+            Consent::Off => ageing_guard(table).is_some() && !has_two_endless_tags(table),
             consent => consent.objection(table).is_some() && ageing_guard(table).is_some(),
         };
-        is_open && binding.is_stamped && has_a_live_guard(table)
+        is_open && has_a_live_guard(table) && self.has_left_traces()
     }
 
     /// Fails if so, unless the operator has made a choice that is yet to be carried out. It makes no

@@ -95,12 +95,9 @@ impl Index {
             let (contents, revision) = unless_closed(read)?;
             if contents.dropped.is_some() {
                 // The registry has lost the purge.
-                let purged = Registration::clone(&registration);
-                mended.registry.put(Registration {
-                    life: Life::Purged,
-                    revision: u64::MAX,
-                    ..purged
-                });
+                mended
+                    .registry
+                    .put(Registration { life: Life::Purged, ..Registration::clone(&registration) });
                 continue;
             }
             let stand_in = |least| properties::stand_in(table, &registration, least);
@@ -118,6 +115,7 @@ impl Index {
             let known_since = Instant::now();
             return Ok(Standing::Owns(Box::new(Self {
                 table: table.clone(),
+                remembered: mended.registry.get(registration.id).cloned(),
                 registration,
                 file: StateFile { revision, is_whole, known_since },
                 state,
@@ -280,7 +278,8 @@ async fn traces_of(catalog: &Catalog, table: &Table, source: &RegistryView) -> R
     let is_bound =
         registry.indexes().iter().any(|it| it.binding.has_address(catalog.fingerprint()));
     // A table that has lost its stamp must not get another table's index in place of its own.
-    let stamped = || registry.indexes().iter().filter(|it| it.is_live() && it.binding.is_stamped);
+    let stamped =
+        || registry.indexes().iter().filter(|it| it.is_live() && it.binding.expects_a_stamp);
     let mut stamp = properties::stamp(table);
     if stamp.is_none()
         && stamped().count() > 1

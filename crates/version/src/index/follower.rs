@@ -3,7 +3,7 @@
 mod writing;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 
 use lakepin_lake::{Catalog, Error as LakeError, FileLook, Revision, Table, TableName};
 use tokio::sync::{Mutex, watch};
@@ -18,7 +18,7 @@ use crate::rules::lookup::IndexLookup;
 use crate::rules::properties;
 use crate::storage::registries::RegistryView;
 use crate::storage::state_file::{StateContents, file_in};
-use crate::stored::registry::Registration;
+use crate::stored::registry::{Binding, Registration};
 use crate::stored::state::IndexState;
 
 /// Follows one index. It is cheap to clone, and what it knows only ever gets newer.
@@ -31,8 +31,8 @@ pub struct Follower {
     latest: watch::Sender<Index>,
     reads: Arc<ReadOrder>,
     has_written: Arc<AtomicBool>,
-    /// The revision at which the rules last let indexers follow the table.
-    claimed: Arc<AtomicU64>,
+    /// The binding with which the rules last let indexers follow the table.
+    claimed: Arc<parking_lot::Mutex<Option<Binding>>>,
     pub(crate) held: Arc<HoldAges>,
 }
 
@@ -77,8 +77,8 @@ impl Follower {
     }
 
     /// That of the list of folders to which it has confined the table.
-    pub fn folders_revision(&self) -> u64 {
-        self.latest.borrow().registration.notes.folders_revision()
+    pub fn folders_digest(&self) -> u64 {
+        self.latest.borrow().registration.notes.folders_digest()
     }
 
     /// Tells of each change to the table, the registration or the state.
@@ -111,11 +111,13 @@ impl Follower {
         let has_changed = table.metadata_location != known.table.metadata_location;
         let is_settled =
             Arc::ptr_eq(&source, &known.source) && known.registration.binding.has_name(&table.name);
-        let registration = match is_settled && !has_changed {
-            true => Some(known.registration.clone()),
+        let found = match is_settled && !has_changed {
+            true => Some((known.registration.clone(), known.remembered.clone())),
             false => self.look_up(&known, &source, &table).await?,
         };
-        let Some(registration) = registration else { return self.lose(&known, &table, began) };
+        let Some((registration, remembered)) = found else {
+            return self.lose(&known, &table, began);
+        };
         self.latest.send_if_modified(|index| {
             if !index.file.is_whole
                 && let recorded =
@@ -127,6 +129,7 @@ impl Follower {
             index.note_order(&table, began);
             let is_news = has_changed || registration != index.registration;
             (index.table, index.registration, index.source) = (table, registration, source);
+            index.remembered = remembered;
             index.confine_table();
             is_news
         });
@@ -140,29 +143,35 @@ impl Follower {
         *self.reads.shown_at.lock() >= Some(since)
     }
 
-    /// The registration of the `known` index, if that still serves `table`. What this process knows
+    /// The registration of the `known` index and what is remembered of it, if it still serves `table`. What this process knows
     /// stands in for what the registry has lost, as a record does, unless the table has another index by now.
     async fn look_up(
         &self,
         known: &Index,
         source: &RegistryView,
         table: &Table,
-    ) -> Result<Option<Arc<Registration>>> {
+    ) -> Result<Option<(Arc<Registration>, Option<Arc<Registration>>)>> {
         if table.metadata.uuid() != known.table.metadata.uuid() {
             return Ok(None);
         }
-        if source.registry.get(known.registration.id).is_none()
+        let id = known.registration.id;
+        let is_lost = source.registry.get(id).is_none();
+        if is_lost
             && let IndexLookup::Served(other, _) = judge(&self.catalog, table, source).await?
-            && other.id != known.registration.id
+            && other.id != id
         {
             return Ok(None);
         }
-        let source = match source.registry.lacks(&known.registration) {
-            true => &source.knowing(&known.registration),
-            false => source,
+        // What only a record has told of must do until the registry has the index again.
+        let is_hearsay = is_lost && known.remembered.is_none();
+        let memory = if is_hearsay { Some(&known.registration) } else { known.remembered.as_ref() };
+        let source = match memory.filter(|it| source.registry.lacks(it)) {
+            Some(memory) => &source.remembering(memory),
+            None => source,
         };
+        let remembered = source.registry.get(id).filter(|_| !is_hearsay).cloned();
         Ok(match judge(&self.catalog, table, source).await? {
-            IndexLookup::Served(index, _) if index.id == known.registration.id => Some(index),
+            IndexLookup::Served(index, _) if index.id == id => Some((index, remembered)),
             _ => None,
         })
     }

@@ -47,6 +47,9 @@ pub struct Index {
     address: Arc<str>,
     /// The registry in which `registration` was looked up.
     source: Arc<RegistryView>,
+    /// Its entry there, with all else that this process has seen the registry hold. It owes nothing to the table's
+    /// record, which a clone or a writer may have made, so any indexer may write it back.
+    remembered: Option<Arc<Registration>>,
     file: StateFile,
     /// A later state of the table that this process has seen, and when the catalog went back from it.
     receded: Option<(Table, Instant)>,
@@ -179,7 +182,17 @@ impl Index {
     /// Whether the catalog has lately gone back to an older table, so that nothing may be written.
     pub(crate) fn may_lag(&self) -> bool {
         self.receded.as_ref().is_some_and(|(_, since)| self.may_predate(*since))
-            || (self.has_older_table() && self.may_predate(self.file.known_since))
+            || (self.has_older_table()
+                && !self.outranks_its_planner()
+                && self.may_predate(self.file.known_since))
+    }
+
+    /// Whether the state was written at an address that yields the lease to ours. That may be a clone's, whose
+    /// later commits say nothing of our catalog.
+    fn outranks_its_planner(&self) -> bool {
+        let rank = |address| self.registration.rank_of(address);
+        let is_worse = |address| rank(address) > rank(&self.address);
+        self.changes_catalog() && self.state.planner.as_deref().is_some_and(is_worse)
     }
 
     /// Whether the last read of the table may have missed what was committed at `time`. Only a later

@@ -1,4 +1,4 @@
-//! The one step that takes an index of any earlier format to format 7.
+//! The one step that takes an index of any earlier format to format 8.
 //!
 //! Until then, nodes serve it as it is, and the earlier release may go on indexing. The first indexer or
 //! command that writes to it takes the step, and the next one finishes a step that was cut short:
@@ -12,7 +12,8 @@ use lakepin_lake::Catalog;
 
 use crate::error::Result;
 use crate::index::Index;
-use crate::index::upgrading::tags::EarlierRule;
+use crate::index::upgrading::tags::{EarlierRule, keep_given_names};
+use crate::storage::old_indexers::require_none_on;
 use crate::storage::upgrade::{self, Occasion};
 use crate::stored::accepted::Accepted;
 use crate::stored::log::versions::Versions;
@@ -21,7 +22,7 @@ use crate::stored::registry::{Registration, Registry};
 impl Index {
     /// Whether any part of the step is still to be taken.
     pub(crate) fn awaits_upgrade(&self) -> bool {
-        self.has_an_earlier_state() || !self.registration.is_of_format_7
+        self.has_an_earlier_state() || !self.registration.is_of_format_8()
     }
 
     /// Whether earlier indexers can read its state.
@@ -44,6 +45,8 @@ impl Index {
 
     async fn upgrade(&self, catalog: &Catalog) -> Result<()> {
         let id = self.registration.id;
+        // The second step would fail on this, and no indexer of either release could then go on.
+        require_none_on(self.source.file.storage(), &self.source.registry).await?;
         if self.awaits_migration() {
             upgrade::store(catalog, &self.table, &self.source.file, Occasion::Change(id)).await?;
         } else {
@@ -57,7 +60,7 @@ impl Index {
         }
         let log = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
         let change = |_: &mut Registry, stored: &mut Registration| {
-            if !stored.is_of_format_7 {
+            if !stored.is_of_format_8() {
                 *stored = upgraded(&index.with_registration(stored), &log);
             }
             Ok(())
@@ -66,11 +69,15 @@ impl Index {
     }
 }
 
-/// The registration of an `index` with this `log` in format 7. An address that is not bound stores only
+/// The registration of an `index` with this `log` in format 8. An address that is not bound stores only
 /// its notes.
 fn upgraded(index: &Index, log: &Versions) -> Registration {
-    let mut new = Registration { is_of_format_7: true, ..Registration::clone(&index.registration) };
-    new.notes.folders.get_or_insert_with(|| Accepted::present(&index.table));
-    EarlierRule::new(index, log).write_down(&mut new.notes);
+    let mut new = Registration::clone(&index.registration);
+    if !new.is_of_format_7 {
+        new.notes.folders.get_or_insert_with(|| Accepted::present(&index.table));
+        EarlierRule::new(index, log).write_down(&mut new.notes);
+    }
+    keep_given_names(&mut new.notes, &index.table);
+    new.raise_format();
     new
 }

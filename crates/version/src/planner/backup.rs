@@ -5,11 +5,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::error::Result;
+use crate::error::{Result, contended};
 use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::storage::state_file::{StateContents, copy_in};
+use crate::storage::store::IndexStore;
 use crate::stored::registry::Registration;
+use crate::stored::state::IndexState;
 use crate::witness::{instance_of, note_database};
 
 /// The generation that was last backed up, and when.
@@ -29,8 +31,7 @@ impl Backup {
             return Ok(());
         }
         if !index.may_commit() {
-            let copy = StateContents::of(state.clone()).encode();
-            store.storage().put(&copy_in(store.location()), copy).await?;
+            copy(state, store).await?;
         }
         *self.0.lock() = Some((state.generation, Instant::now()));
         let mut noted = Registration::clone(registration);
@@ -42,4 +43,16 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// The write is conditional, since that of a planner which was paused may land after those of its successor.
+async fn copy(state: &IndexState, store: &IndexStore) -> Result<()> {
+    let location = copy_in(store.location());
+    let (found, revision) = StateContents::read(store.storage(), &location).await?;
+    if found.state.is_some_and(|it| it.generation >= state.generation) {
+        return Ok(());
+    }
+    let bytes = StateContents::of(state.clone()).encode();
+    let written = store.storage().replace(&location, bytes, revision.as_ref()).await?;
+    Ok(written.map(drop).ok_or_else(|| contended(&location))?)
 }

@@ -21,7 +21,7 @@ const TRY_SECONDS: [u64; 4] = [1, 2, 4, 8];
 /// The same once they no longer wait.
 const LAST_TRY: Duration = Duration::from_secs(60);
 
-/// One planner's search for an old Trino among the snapshots that have expired.
+/// One planner's search for an old engine among the snapshots that have expired.
 #[derive(Default)]
 pub(super) struct Inquiry {
     pub cleared: Cleared,
@@ -38,11 +38,11 @@ impl Inquiry {
     pub async fn clears(&self, follower: &Follower, index: &Index) -> Result<bool> {
         let Index { table, registration, .. } = index;
         let read = |file| self.read(follower, table, file);
-        let is_found = registration.finds_an_old_trino(table, &self.cleared, read).await?;
+        let is_found = registration.finds_an_old_engine(table, &self.cleared, read).await?;
         self.is_stuck.store(false, Relaxed);
         let suspend = |stored: &mut Registration| {
             if stored.binding.commits == registration.binding.commits {
-                stored.binding.commits = Consent::Suspended;
+                stored.choose(Consent::Suspended, stored.binding.expects_a_stamp);
             }
             Ok(())
         };

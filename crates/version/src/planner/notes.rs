@@ -47,10 +47,10 @@ pub(super) fn with_due_notes(
         noted.notes.planners.push(address.clone());
     }
     // A clone's writers say nothing of the original's.
-    if index.is_bound() && index.withheld() == Some(Withheld::OldTrino) {
-        noted.binding.commits = Consent::Suspended;
+    let is_contradicted = index.is_bound() && index.withheld() == Some(Withheld::OldEngine);
+    if is_contradicted && noted.binding.commits != Consent::Suspended {
+        noted.choose(Consent::Suspended, noted.binding.expects_a_stamp);
     }
-    noted.binding.awaits_stamp &= !(index.is_bound() && index.has_got_its_stamp());
     if noted.notes.confirm(index.state.current, index.state.generation) {
         correct(index, &mut noted.notes, log, None);
     }

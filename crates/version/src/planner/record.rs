@@ -93,7 +93,7 @@ impl Books {
         let table = &index.table;
         self.observe(table);
         let withheld = index.withheld();
-        if let Some(withheld) = withheld.filter(|_| index.registration.binding.is_stamped) {
+        if let Some(withheld) = withheld.filter(|_| index.registration.binding.expects_a_stamp) {
             self.complain(withheld.explain(table));
         }
         // Until a replica shows our last commit, all that it did would seem to be due again.

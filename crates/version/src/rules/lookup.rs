@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 
@@ -100,8 +101,11 @@ struct Kin<'a> {
 type Choice = Result<Arc<Registration>, IndexLookup>;
 
 impl Kin<'_> {
-    /// Rule 1: the live index that the stamp names, or else the one with the table's name and address.
-    /// Where those are two, and the first has lost its name, only `bind` can choose.
+    /// Rule 1: the live index that the stamp names, or else the one with the table's name and address, or else the
+    /// only one with its name. Where the first two differ, and the first has lost its name, only `bind` can choose.
+    ///
+    /// A restore can take the stamp from any table, so a missing one never counts against the table with the name.
+    /// Under another name it does, since it is all that tells a renamed table from a copy that has given the index up.
     fn candidate<'r>(
         &self,
         registry: &'r Registry,
@@ -109,11 +113,22 @@ impl Kin<'_> {
     ) -> Option<&'r Arc<Registration>> {
         let live =
             || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(&table.homes, it));
-        let is_named = |index: &&Arc<Registration>| {
-            let binding = &index.binding;
-            binding.has_name(&table.name)
-                && (binding.has_address(self.address) || !binding.is_stamped)
+        let has_name = |index: &&Arc<Registration>| index.binding.has_name(&table.name);
+        let is_bound = |index: &&Arc<Registration>| index.binding.is_to(&table.name, self.address);
+        // Where the indexes have had several catalogs, this one may be a clone's, or have been left behind.
+        let needs_no_stamp = |index: &&Arc<Registration>| {
+            let shares_its_catalog = |other: &Arc<Registration>| {
+                other.id == index.id
+                    || other.binding.addresses.iter().any(|it| index.binding.has_address(it))
+            };
+            let is_bare = table.stamp.is_none_or(|id| registry.get(id).is_some());
+            !index.binding.expects_a_stamp
+                || (is_bare
+                    && index.binding.successor.is_none()
+                    && registry.indexes().iter().all(shares_its_catalog))
         };
+        let named = (live().find(is_bound))
+            .or_else(|| live().filter(has_name).filter(needs_no_stamp).exactly_one().ok());
         let may_be_renamed = |index: &Registration| {
             let is_forerunner = |Registration { binding, life, .. }: &Registration| {
                 (*life != Life::Live && binding.name.iter().any(|it| index.binding.has_had(it)))
@@ -125,9 +140,9 @@ impl Kin<'_> {
         let is_stamped = |index: &&Arc<Registration>| {
             Some(index.id) == table.stamp && index.binding.has_valid_stamp_at(self.address)
         };
-        match (live().find(is_stamped), live().find(is_named)) {
+        match (live().find(is_stamped), named) {
             (Some(stamped), Some(_)) if stamped.binding.name.is_none() => None,
-            (None, None) => live().find(|index| !index.binding.is_stamped && may_be_renamed(index)),
+            (None, None) => live().find(|it| !it.binding.expects_a_stamp && may_be_renamed(it)),
             (stamped, named) => stamped.or(named),
         }
     }

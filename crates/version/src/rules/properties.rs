@@ -17,8 +17,7 @@ use crate::metadata::locations::{is_folder_of, is_same_place, parent_of};
 use crate::metadata::parts;
 use crate::metadata::seal::TagSeal;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
-use crate::stored::accepted::Accepted;
-use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT, format_for, json};
+use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT, json};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::{LogHead, RecordedLog};
 use crate::stored::registry::Registration;
@@ -86,7 +85,7 @@ pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
 
 /// The table's writers can change its record, so that accepts no folder.
 fn without_folders(mut record: Registration) -> Registration {
-    record.notes.folders = Some(Accepted::unknown());
+    record.notes.folders = Some(record.notes.folders.unwrap_or_default().only_withdrawals());
     record
 }
 
@@ -217,7 +216,6 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
         }
     };
     let mut record = without_folders(index.clone());
-    record.binding.awaits_stamp = false;
     record.notes.planners.clear();
     record.notes.databases.clear();
     record.notes.kept_elsewhere.clear();
@@ -228,6 +226,15 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
         note.gone_at_ms = None;
         stays
     });
+    // A `keep` comes with its note, and a release for as long as a tag could bring the name back.
+    let is_told = |name: &String| match index.notes.kept_note(name) {
+        Some(_) => record.notes.kept_note(name).is_some(),
+        None => (index.notes.tags.get(name).into_iter().flatten())
+            .any(|it| table.metadata.snapshot_by_id(it.snapshot_id).is_some()),
+    };
+    let mut decisions = index.notes.kept_decisions.clone();
+    decisions.retain(|name, _| is_told(name));
+    record.notes.kept_decisions = decisions;
     record
 }
 
@@ -248,7 +255,7 @@ fn of(
         |it: VersionEntry| Some((format!("{VERSION_PREFIX}{}", it.snapshot_id?), json(&it)));
     let mut properties: Properties = state.log.recent().filter_map(version).collect();
     properties.insert(STAMP.to_owned(), json(&Stamp { location: record.location.clone() }));
-    properties.insert(RECORD.to_owned(), json(&(format_for(record.is_of_format_7), record)));
+    properties.insert(RECORD.to_owned(), json(&(record.format(), record)));
     properties.insert(HEAD.to_owned(), json(&(STATE_FORMAT, head)));
     properties.extend(state.error.iter().map(|error| (ERROR.to_owned(), json(error))));
     properties

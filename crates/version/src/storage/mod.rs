@@ -4,6 +4,7 @@ pub(crate) mod census;
 mod choices;
 pub(crate) mod graph;
 pub(crate) mod log;
+pub(crate) mod old_indexers;
 pub(crate) mod progress;
 pub(crate) mod registries;
 pub(crate) mod registry_file;

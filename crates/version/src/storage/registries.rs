@@ -60,6 +60,11 @@ impl RegistryView {
         Self { registry: self.registry.with_record(index), ..self.clone() }
     }
 
+    /// The same for what it only [remembers](Registry::with_memory).
+    pub fn remembering(&self, index: &Registration) -> Self {
+        Self { registry: self.registry.with_memory(index), ..self.clone() }
+    }
+
     /// The record of `table`, if that is of one of its indexes.
     pub fn record_in(&self, table: &Table) -> Result<Option<Registration>> {
         Ok(properties::record(table)?.filter(|record| {

@@ -7,8 +7,9 @@ use uuid::Uuid;
 
 use crate::error::{Result, contended};
 use crate::metadata::locations::{is_same_place, parent_of};
+use crate::storage::old_indexers::require_none_on;
 use crate::storage::state_file::{StateContents, file_in};
-use crate::stored::encoding::{decode, encode, format_for};
+use crate::stored::encoding::{decode, encode};
 use crate::stored::registry::{Life, Registration, Registry};
 
 /// The file of one registry.
@@ -36,6 +37,11 @@ impl RegistryFile {
     pub fn beside(table: &Table, folder: &str) -> Self {
         let location = format!("{}/{}.json", parent_of(folder), table.metadata.uuid());
         Self::at(table.storage_for(&location), &location)
+    }
+
+    /// What reaches it, and the folders of its indexes.
+    pub(crate) fn storage(&self) -> &Storage {
+        &self.storage
     }
 
     /// Where it lies.
@@ -79,6 +85,7 @@ impl RegistryFile {
             FileLook::Nothing => known.map(|_| FetchedRegistry::default()),
             FileLook::Changed(bytes, revision) => {
                 let registry = decode(&self.location, &bytes)?.filter(Registry::is_sound);
+                let registry = registry.map(|all| all.with_only(|it| self.governs(it)));
                 Some(FetchedRegistry { registry, revision: Some(revision) })
             }
         })
@@ -105,16 +112,22 @@ impl RegistryFile {
         }
     }
 
-    /// Makes it lead to the `other`, which has these `indexes`. That of an earlier format stays as it is,
-    /// since it may hold a whole index.
-    pub(crate) async fn point_to(&self, other: &Self, indexes: &[Arc<Registration>]) -> Result<()> {
+    /// Makes it lead to the `other`, which has these `indexes`, each with whether its table is stamped. That of an
+    /// earlier format stays as it is, since it may hold a whole index.
+    pub(crate) async fn point_to(
+        &self,
+        other: &Self,
+        indexes: &[(&Registration, bool)],
+    ) -> Result<()> {
         if let FetchedRegistry { registry: None, revision: Some(_) } = self.fetch().await?
             && is_of_an_earlier_format(&self.storage.get(&self.location).await?)
         {
             return Ok(());
         }
         let point = |registry: &mut Registry| {
-            indexes.iter().for_each(|index| registry.point_to(other.location(), index));
+            for &(index, is_stamped) in indexes {
+                registry.point_to(other.location(), index, is_stamped);
+            }
             Ok(())
         };
         self.update(point).await
@@ -127,8 +140,17 @@ impl RegistryFile {
         next: &Registry,
         revision: Option<&Revision>,
     ) -> Result<bool> {
-        let format = format_for(next.indexes().iter().any(|index| index.is_of_format_7));
-        if self.storage.replace(&self.location, encode(format, next), revision).await?.is_none() {
+        let whole = next.with_strangers();
+        if whole.format() > found.with_strangers().format() {
+            // Earlier releases refuse the whole file then, with the indexes of the table's copies.
+            require_none_on(&self.storage, found).await?;
+        }
+        if self
+            .storage
+            .replace(&self.location, encode(whole.format(), &whole), revision)
+            .await?
+            .is_none()
+        {
             return Ok(false);
         }
         for index in next.indexes().iter().filter(|it| found.get(it.id) != Some(it)) {
@@ -139,7 +161,7 @@ impl RegistryFile {
 
     /// The copy in an index's folder outlasts the registry where the table has no record, or an old one.
     async fn keep_copy(&self, index: &Registration) {
-        let copy = encode(format_for(index.is_of_format_7), index);
+        let copy = encode(index.format(), index);
         if index.life != Life::Purged
             && let Err(error) = self.storage.put(&copy_in(&index.location), copy).await
         {
@@ -149,12 +171,19 @@ impl RegistryFile {
 
     /// The copy in `folder`.
     pub(crate) async fn copy(&self, folder: &str) -> Result<Option<Registration>> {
+        Ok(self.any_copy(folder).await?.filter(|it| self.is_copy_of(it, folder)))
+    }
+
+    fn is_copy_of(&self, copy: &Registration, folder: &str) -> bool {
+        is_same_place(&copy.location, folder) && self.governs(copy)
+    }
+
+    /// Whatever lies in its place, even if it names another folder.
+    async fn any_copy(&self, folder: &str) -> Result<Option<Registration>> {
         let location = copy_in(folder);
         match self.storage.get_if_changed(&location, None).await? {
             FileLook::Changed(bytes, _) => {
-                let is_its =
-                    |it: &Registration| it.is_sound() && is_same_place(&it.location, folder);
-                Ok(decode(&location, &bytes)?.filter(is_its).filter(|it| self.governs(it)))
+                Ok(decode(&location, &bytes)?.filter(Registration::is_sound))
             }
             _ => Ok(None),
         }
@@ -171,8 +200,11 @@ impl RegistryFile {
                 let folder = format!("{parent}/{name}/{id}");
                 if StateContents::read(&self.storage, &file_in(&folder)).await?.0.dropped.is_none()
                 {
-                    match self.copy(&folder).await? {
-                        Some(copy) => found = found.with_record(&copy),
+                    match self.any_copy(&folder).await? {
+                        Some(copy) if self.is_copy_of(&copy, &folder) => {
+                            found = found.with_record(&copy)
+                        }
+                        Some(_) => {}
                         None => _ = found.unmigrated.insert(folder),
                     }
                 }

@@ -6,7 +6,7 @@ use lakepin_lake::{FileLook, Revision, Storage};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
-use crate::stored::encoding::{WORK_FORMAT, decode_with_format, encode, format_for};
+use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT, decode_with_format, encode};
 use crate::stored::state::IndexState;
 
 /// A state or a tombstone. It has neither if the file is missing, damaged or of an earlier format.
@@ -31,7 +31,7 @@ impl StateContents {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode(format_for(self.state.is_some()), self)
+        encode(if self.state.is_some() { WORK_FORMAT } else { STATE_FORMAT }, self)
     }
 
     /// A tombstone is the same in every format.

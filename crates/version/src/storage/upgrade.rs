@@ -15,6 +15,7 @@ use serde_json::Value;
 use crate::error::{Error, Result, contended};
 use crate::metadata::locations::homes_of;
 use crate::rules::lookup::is_at_home;
+use crate::storage::old_indexers::{outwait, require_no_planner};
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
@@ -23,7 +24,6 @@ use crate::stored::entry::VersionEntry;
 use crate::stored::log::StoredChunk;
 use crate::stored::registry::{Registration, Registry};
 use crate::stored::state::{IndexState, IndexerError};
-use crate::times::{IDLE_TAKEOVER, LEASE_LIFE};
 
 const MAX_TRIES: usize = 6;
 
@@ -110,11 +110,11 @@ async fn try_to_store(
         let mut new = Migration::of(table, file, old, &migrated).await?;
         if new.state.earlier_format.is_some() {
             let store = IndexStore::at(table.storage_for(&old.folder), &old.folder);
-            require_no_old_planner(&store, table).await?;
+            require_no_planner(&store, &table.name).await?;
             if migrated.is_in_doubt && !is_bound {
                 return Err(Error::Invalid(doubt(table)));
             }
-            outwait_old_indexers(&store, table, &new.state).await?;
+            outwait(&store, &table.name, !new.state.is_caught_up(table)).await?;
             let aside: Vec<VersionEntry> = parse(&migrated.aside)?;
             if !aside.is_empty() {
                 new.state.log.set_aside(store.keep_header(&StoredChunk::of(aside)).await?);
@@ -138,7 +138,7 @@ async fn try_to_store(
         || file.replace(&found, &upgraded.registry, marker.revision.as_ref()).await?)
 }
 
-/// Stores a `state` of format 5 or 6, whose file has this `revision`, in today's. That stops the earlier
+/// Stores a `state` of formats 5 to 7, whose file has this `revision`, in today's. That stops the earlier
 /// indexers. One that stands in for a lost file is left to the next planner.
 pub(crate) async fn store_state(
     store: &IndexStore,
@@ -153,8 +153,7 @@ pub(crate) async fn store_state(
     if is_stored().await? {
         return Ok(());
     }
-    require_no_old_planner(store, table).await?;
-    outwait_old_indexers(store, table, state).await?;
+    outwait(store, &table.name, !state.is_caught_up(table)).await?;
     if state.earlier_format.is_none() {
         return Ok(());
     }
@@ -164,24 +163,6 @@ pub(crate) async fn store_state(
         return Ok(());
     }
     Err(Error::InUse(table.name.clone()))
-}
-
-async fn require_no_old_planner(store: &IndexStore, table: &Table) -> Result<()> {
-    match store.old_lease_age().await? {
-        Some(age) if age < LEASE_LIFE => Err(Error::InUse(table.name.clone())),
-        _ => Ok(()),
-    }
-}
-
-/// An indexer that does not plan leaves no trace, so only a lease that stays free shows that none is left.
-async fn outwait_old_indexers(store: &IndexStore, table: &Table, state: &IndexState) -> Result<()> {
-    let takeover = if state.is_caught_up(table) { IDLE_TAKEOVER } else { IDLE_TAKEOVER / 2 };
-    let free_for = store.old_lease_age().await?.unwrap_or_default().saturating_sub(LEASE_LIFE);
-    if let Some(left) = takeover.checked_sub(free_for) {
-        tracing::info!(?left, "making sure that no earlier indexer is left");
-        tokio::time::sleep(left).await;
-    }
-    require_no_old_planner(store, table).await
 }
 
 impl Upgraded {
@@ -239,7 +220,7 @@ impl Migration {
     /// If the migration was stored before and is lost, the copy in its folder has what was decided since.
     async fn with_later_decisions(self, file: &RegistryFile) -> Result<Self> {
         let copy = file.copy(&self.registration.location).await?;
-        let copy = copy.filter(|it| it.revision > self.registration.revision);
+        let copy = copy.filter(|it| it.has_news_for(&self.registration));
         Ok(Self { registration: copy.unwrap_or(self.registration), state: self.state })
     }
 }

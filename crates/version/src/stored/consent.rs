@@ -42,8 +42,8 @@ pub struct Statement {
 pub enum Withheld {
     /// Nobody has consented.
     NoConsent,
-    /// A Trino with an earlier Iceberg has written to it since the consent.
-    OldTrino,
+    /// An engine with an earlier Iceberg has written to it since the consent.
+    OldEngine,
     /// It deletes its old metadata files, and the consent does not cover that.
     DeletesMetadata,
     /// Its name or its catalog's address is not bound.
@@ -52,7 +52,7 @@ pub enum Withheld {
     Risk(Risk),
     /// The catalog refused the commit that would have stamped it.
     Denied,
-    /// It has lost its stamp, perhaps to an `off` that a restored registry does not know of.
+    /// It has no stamp: an `on` was cut short, or a restore has undone one, or an `off`.
     Unstamped,
     /// Another index has taken its stamp.
     Displaced,
@@ -71,11 +71,11 @@ impl Consent {
     pub(crate) fn objection(self, table: &Table) -> Option<Withheld> {
         let statement = match self {
             Self::Unasked | Self::Off => return Some(Withheld::NoConsent),
-            Self::Suspended => return Some(Withheld::OldTrino),
+            Self::Suspended => return Some(Withheld::OldEngine),
             Self::On(statement) => statement,
         };
         if statement.is_contradicted_by(&table.metadata) {
-            return Some(Withheld::OldTrino);
+            return Some(Withheld::OldEngine);
         }
         let is_uncovered = table.deletes_metadata_files() && !statement.deletes_metadata;
         is_uncovered.then_some(Withheld::DeletesMetadata)
@@ -90,10 +90,10 @@ impl Consent {
 }
 
 impl Statement {
-    /// Whether this state of its `table` has a later snapshot of an old Trino.
+    /// Whether this state of its `table` has a later snapshot of an old engine.
     pub(crate) fn is_contradicted_by(&self, table: &TableMetadata) -> bool {
         let is_later = self.since.followers(table);
-        table.snapshots().any(|it| is_of_old_trino(it) && is_later(it))
+        table.snapshots().any(|it| is_of_old_engine(it) && is_later(it))
     }
 }
 
@@ -102,8 +102,8 @@ impl Withheld {
     pub fn cause(self) -> &'static str {
         match self {
             Self::NoConsent => "nobody has consented to them",
-            Self::OldTrino => {
-                "a Trino with Iceberg before 1.10 has written to it after the consent"
+            Self::OldEngine => {
+                "a Trino or another engine with Iceberg before 1.10 has written to it after the consent"
             }
             Self::DeletesMetadata => {
                 "it has write.metadata.delete-after-commit.enabled, which the consent does not cover"
@@ -113,7 +113,7 @@ impl Withheld {
             Self::Denied => "the catalog has refused them",
             Self::Unstamped => {
                 "it has lost lakepin's properties and guard, as it does when commits are turned off or \
-                 its index is dropped"
+                 its index is dropped, or the command that was to set them was cut short"
             }
             Self::Displaced => "the indexers of another address have put their index's stamp on it",
         }
@@ -123,7 +123,7 @@ impl Withheld {
     pub fn remedy(self, table: &str) -> String {
         let on = format!("run `lakepin index commits {table} on`");
         match self {
-            Self::NoConsent | Self::OldTrino | Self::Unstamped => format!(
+            Self::NoConsent | Self::OldEngine | Self::Unstamped => format!(
                 "if every Java engine that writes or expires it uses Iceberg 1.10 or later, {on}"
             ),
             Self::DeletesMetadata => format!("if no copy or clone shares its metadata files, {on}"),
@@ -149,19 +149,22 @@ impl Withheld {
     }
 }
 
-/// Whether a Trino has made it that is not known to use Iceberg 1.10 or later.
-pub fn is_of_old_trino(snapshot: &Snapshot) -> bool {
+/// Whether Iceberg's Java library has made it, and is not known to be 1.10 or later. Early releases name no
+/// version, and show only if their engine is Trino.
+pub fn is_of_old_engine(snapshot: &Snapshot) -> bool {
     let summary = &snapshot.summary().additional_properties;
-    summary.contains_key("trino_query_id")
-        && summary.get("iceberg-version").and_then(|it| release_in(it)) < Some(SAFE_ICEBERG)
+    let release = summary.get("iceberg-version").and_then(|it| java_release_in(it));
+    release.map_or(summary.contains_key("trino_query_id"), |it| it < SAFE_ICEBERG)
 }
 
-/// Java writes `Apache Iceberg 1.10.0 (commit …)`.
-fn release_in(text: &str) -> Option<(u32, u32)> {
-    text.split_whitespace().find_map(|word| {
-        let mut numbers = word.split('.').map(str::parse);
-        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
-    })
+/// Java writes `Apache Iceberg 1.10.0 (commit …)`. A build that lacks its number counts as the earliest.
+fn java_release_in(text: &str) -> Option<(u32, u32)> {
+    let release = text.strip_prefix("Apache Iceberg ")?.split_whitespace().next()?;
+    if ["unspecified", "unknown"].contains(&release) {
+        return Some((0, 0));
+    }
+    let mut numbers = release.split(['.', '-']).map(str::parse);
+    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
 }
 
 #[cfg(test)]
@@ -170,9 +173,11 @@ mod tests {
 
     #[test]
     fn releases_are_compared_as_numbers() {
-        assert_eq!(release_in("Apache Iceberg 1.10.0 (commit 2114bf6)"), Some(SAFE_ICEBERG));
-        assert!(release_in("Apache Iceberg 1.9.2 (commit 071d560)") < Some(SAFE_ICEBERG));
-        assert!(release_in("Apache Iceberg 2.0.0-SNAPSHOT") > Some(SAFE_ICEBERG));
-        assert_eq!(release_in("Apache Iceberg unspecified (commit 7dbafb4)"), None);
+        let is_old = |text| java_release_in(text).map(|it| it < SAFE_ICEBERG);
+        assert_eq!(is_old("Apache Iceberg 1.10.0 (commit 2114bf6)"), Some(false));
+        assert_eq!(is_old("Apache Iceberg 1.9.2 (commit 071d560)"), Some(true));
+        assert_eq!(is_old("Apache Iceberg 2.0.0-SNAPSHOT"), Some(false));
+        assert_eq!(is_old("Apache Iceberg unspecified (commit 7dbafb4)"), Some(true));
+        assert_eq!(is_old("Apache Iceberg Go 0.4.0"), None);
     }
 }

@@ -9,15 +9,10 @@ use crate::error::{Error, Result};
 /// The first format that has a registry. What holds no [upgraded](crate::index::upgrading) index stays in it.
 pub(crate) const STATE_FORMAT: u32 = 5;
 /// Today's format, which also says whose indexers may work on an index. A release stops at a later one.
-pub(crate) const WORK_FORMAT: u32 = 7;
+pub(crate) const WORK_FORMAT: u32 = 8;
 
 pub(crate) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("every key is a string or a number")
-}
-
-/// The format of a file or a record. Earlier releases would drop the fields of an index that `is_upgraded`.
-pub(crate) fn format_for(is_upgraded: bool) -> u32 {
-    if is_upgraded { WORK_FORMAT } else { STATE_FORMAT }
 }
 
 /// The JSON of `contents`, with this `format` among its fields.

@@ -5,6 +5,7 @@ pub(crate) mod borrowing;
 pub(crate) mod cells;
 pub(crate) mod cleanup;
 pub(crate) mod consent;
+pub(crate) mod decision;
 pub(crate) mod definition;
 pub(crate) mod encoding;
 pub(crate) mod entry;

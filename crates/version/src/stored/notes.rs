@@ -1,5 +1,8 @@
 //! What `keep` and the planners write into the registry, so that every version can be built again as it
-//! was. A note is no decision: it comes from any address, and replaces no other.
+//! was. A note comes from any address, and replaces no other. Only whether a name is kept, and which folders are
+//! accepted, are [decisions](crate::stored::decision).
+
+mod merging;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::lag::SeenTable;
 use crate::metadata::since::Since;
 use crate::stored::accepted::Accepted;
+use crate::stored::decision::Decision;
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
 use crate::stored::tag_notes::TagNote;
@@ -23,6 +27,9 @@ pub struct Notes {
     /// By name, the tags that the table has or has had.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub tags: BTreeMap<String, Vec<TagNote>>,
+    /// For each of those names, its last `keep` or release.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) kept_decisions: BTreeMap<String, Decision>,
     /// When each definition began to serve, the first one included, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub takeovers: Vec<Takeover>,
@@ -106,9 +113,9 @@ impl Takeover {
 }
 
 impl Notes {
-    /// Rises with each change of the accepted folders.
-    pub fn folders_revision(&self) -> u64 {
-        self.folders.as_ref().map_or(0, |it| it.revision)
+    /// Differs wherever the accepted folders do.
+    pub fn folders_digest(&self) -> u64 {
+        self.folders.as_ref().map_or(0, Accepted::digest)
     }
 
     /// The notes of the tags that `name` has been on one snapshot.
@@ -133,6 +140,7 @@ impl Notes {
             notes.retain_mut(|note| stays(name, note));
             !notes.is_empty()
         });
+        self.kept_decisions.retain(|name, _| self.tags.contains_key(name));
     }
 
     /// The note that holds for any tag `name` on a snapshot. Copies of the registry may disagree on it.
@@ -163,9 +171,14 @@ impl Notes {
         }
     }
 
-    /// Also ends the note that a tag which stays has as its seal.
-    pub(crate) fn void(&mut self, name: &str, sealed: TagNote) {
-        self.add_tag(name, sealed).is_void = true;
+    /// Makes what a command has just done to `name` a decision.
+    pub(crate) fn decide_on(&mut self, name: &str) {
+        self.kept_decisions.entry(name.to_owned()).or_default().renew();
+    }
+
+    /// The note that `name` is kept with.
+    pub(crate) fn kept_note(&self, name: &str) -> Option<TagNote> {
+        self.tags.get(name)?.iter().find(|note| note.is_kept).copied()
     }
 
     /// The names that `keep` has confirmed and nobody has released, with their snapshots.
@@ -236,23 +249,5 @@ impl Notes {
             self.least_generation = generation;
         }
         is_due
-    }
-
-    /// These, with those that only `other` has.
-    pub(crate) fn with_those_of(&self, other: &Self) -> Self {
-        let mut all = self.clone();
-        other.all_tags().for_each(|(name, note)| _ = all.add_tag(name, *note));
-        if other.takeovers.strip_prefix(&self.takeovers[..]).is_some_and(|more| !more.is_empty()) {
-            all.takeovers.clone_from(&other.takeovers);
-            all.announced.clone_from(&other.announced);
-            all.least_generation = other.least_generation;
-        }
-        if other.folders_revision() > self.folders_revision() {
-            all.folders.clone_from(&other.folders);
-        }
-        all.homes.extend(other.homes.iter().cloned());
-        all.planners
-            .extend(other.planners.iter().filter(|it| !self.planners.contains(it)).cloned());
-        all
     }
 }

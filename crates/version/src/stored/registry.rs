@@ -1,11 +1,14 @@
 //! The registry: the indexes of all tables with one UUID, and what was decided about each.
 //!
-//! A *decision* (create, alter, drop, rename, bind or a choice about commits) changes an index's binding or its definition, and
-//! raises its revision. Only commands decide, but for the rename that an indexer records.
+//! Only commands [decide](crate::stored::decision), but for the rename that an indexer records and the consent
+//! that it suspends.
+
+mod merging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Instance, Table, TableName};
 use serde::{Deserialize, Serialize};
@@ -13,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::locations::is_same_place;
 use crate::stored::borrowing::is_borrowing;
 use crate::stored::consent::{Consent, Withheld};
+use crate::stored::decision::Decision;
 use crate::stored::definition::Definition;
+use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT};
 use crate::stored::notes::Notes;
 use crate::times::{GRACE_MS, wall_clock_ms};
 
@@ -27,6 +32,10 @@ pub struct Registry {
     /// Whom each of those concerns. One that is not listed concerns everybody.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     audiences: BTreeMap<String, Audience>,
+    /// The entries that name another folder, as in a backup that was put elsewhere. They count for nothing, and
+    /// are written back as they are.
+    #[serde(skip)]
+    strangers: Vec<Arc<Registration>>,
     /// The folders of the indexes that are still [stored in an earlier format](crate::storage::upgrade).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) unmigrated: BTreeSet<String>,
@@ -50,7 +59,7 @@ pub struct Registration {
     pub id: ObjectId,
     /// The folder of the index's files.
     pub location: String,
-    /// Rises with each decision.
+    /// Rises with each change of its binding, its definition or its consent. Earlier formats order those by it.
     pub revision: u64,
     /// Whether it was dropped.
     pub life: Life,
@@ -69,11 +78,31 @@ pub struct Registration {
     /// When it was dropped, if it has been purged since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purged_drop_ms: Option<i64>,
-    /// Whether it was created in that format, or has been [upgraded](crate::index::upgrading) to it.
+    /// Whether it has that format or a later one, and so the tags of today.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_format_7: bool,
+    /// None until it is [upgraded](crate::index::upgrading) to format 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decisions: Option<Decisions>,
     /// What `keep` and the planners have written down.
     pub notes: Notes,
+}
+
+/// The last decision on each of an index's own subjects. Those on its folders and kept names are in its notes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Decisions {
+    /// Its revision when it was created or upgraded.
+    first_revision: u64,
+    /// On its life and its binding.
+    #[serde(skip_serializing_if = "Decision::is_original")]
+    pub binding: Decision,
+    /// On the definition that is wanted.
+    #[serde(skip_serializing_if = "Decision::is_original")]
+    pub definition: Decision,
+    /// On commits.
+    #[serde(skip_serializing_if = "Decision::is_original")]
+    pub consent: Decision,
 }
 
 /// Whether an index was dropped.
@@ -101,11 +130,10 @@ pub struct Binding {
     /// The [addresses](lakepin_lake::Catalog::fingerprint) of its catalog. The first has the best claim
     /// to the planner's lease.
     pub addresses: Vec<String>,
-    /// Whether the table bears the index's stamp. If not, lakepin makes no commits to it.
-    pub is_stamped: bool,
-    /// Whether a command has decided on that stamp, but nobody has seen it yet. A planner then sets it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub awaits_stamp: bool,
+    /// Whether the last command has left the index's stamp on the table, or has set out to. A restore can have it
+    /// otherwise, so this never allows a commit, and never keeps the index from the table with its name.
+    #[serde(rename = "is_stamped")]
+    pub expects_a_stamp: bool,
     /// Whether lakepin may commit under this name and at these addresses.
     #[serde(default)]
     pub commits: Consent,
@@ -131,13 +159,13 @@ impl Registry {
         self.indexes.iter().find(|index| index.id == id)
     }
 
-    /// Makes it lead to the registry at `location`, which has `index`.
-    pub(crate) fn point_to(&mut self, location: &str, index: &Registration) {
+    /// Makes it lead to the registry at `location`, which has `index`. Its table `is_stamped`, or goes by its name.
+    pub(crate) fn point_to(&mut self, location: &str, index: &Registration, is_stamped: bool) {
         self.earlier.insert(location.to_owned());
         let audience = self.audiences.entry(location.to_owned()).or_default();
         audience.addresses.extend(index.binding.addresses.iter().cloned());
         audience.stamps.insert(index.id);
-        audience.is_open |= index.is_live() && !index.binding.is_stamped;
+        audience.is_open |= index.is_live() && !is_stamped;
     }
 
     /// Whether the earlier registry at `location` may serve a table with this `stamp` at `address`.
@@ -152,12 +180,8 @@ impl Registry {
     /// Adds or replaces an index. In each catalog a name has one live index, so any other that had it
     /// there loses it.
     pub fn put(&mut self, new: Registration) {
-        let taken = new.binding.name.as_ref().filter(|_| new.is_live());
-        for other in self.indexes.iter_mut().filter(|other| other.id != new.id) {
-            let has_name = taken.is_some_and(|name| other.binding.has_name(name));
-            if other.is_live() && has_name && !other.binding.is_apart_from(&new.binding) {
-                Arc::make_mut(other).rename(None);
-            }
+        for at in self.rivals_of(&new).collect::<Vec<_>>() {
+            Arc::make_mut(&mut self.indexes[at]).rename(None);
         }
         match self.indexes.iter_mut().find(|index| index.id == new.id) {
             Some(index) => *index = Arc::new(new),
@@ -165,14 +189,24 @@ impl Registry {
         }
     }
 
+    /// The places of the other indexes that would lose their name to `index`.
+    pub(crate) fn rivals_of(&self, index: &Registration) -> impl Iterator<Item = usize> {
+        let taken = index.binding.name.as_ref().filter(|_| index.is_live());
+        self.indexes.iter().positions(move |other| {
+            other.id != index.id
+                && other.is_live()
+                && taken.is_some_and(|name| other.binding.has_name(name))
+                && !other.binding.is_apart_from(&index.binding)
+        })
+    }
+
     /// Decides that the index `new` succeeds the `old` one in its table at `address`. An address that is
     /// not bound may be a clone's, so it leaves the old one its name.
     pub fn supersede(&mut self, old: &Registration, new: ObjectId, address: &str) {
-        let stored = self.get(old.id).filter(|stored| stored.revision >= old.revision);
-        let mut old = stored.map_or(old, |stored| stored).clone();
+        let mut old = self.get(old.id).map_or_else(|| old.clone(), |it| it.with_copy(old));
         match old.binding.has_address(address) {
             true => old.rename(None),
-            false => old.revision += 1,
+            false => old.decide(|it| &mut it.binding),
         }
         old.binding.successor = Some(new);
         self.put(old);
@@ -186,7 +220,7 @@ impl Registry {
         let has_its_place = |other: &&Arc<Registration>| {
             let (theirs, ours) = (&other.binding, &new.binding);
             let meets = match is_blind {
-                true => !theirs.is_stamped || theirs.has_address(address),
+                true => !theirs.expects_a_stamp || theirs.has_address(address),
                 false => ours.addresses.iter().any(|it| theirs.has_address(it)),
             };
             // Neither a rename nor a drop of the other may let such an index take over after all.
@@ -195,7 +229,7 @@ impl Registry {
                 && !theirs.addresses.is_empty()
                 && ours.name.iter().any(|it| theirs.has_had(it));
             has_given_way
-                || (other.is_live() && theirs.name == ours.name && (meets || !ours.is_stamped))
+                || (other.is_live() && theirs.name == ours.name && (meets || !ours.expects_a_stamp))
         };
         if let Some(holder) = self.indexes.iter().find(has_its_place).filter(|_| new.is_live()) {
             new.binding.earlier_names.extend(new.binding.name.take());
@@ -204,15 +238,17 @@ impl Registry {
         self.indexes.push(Arc::new(new));
     }
 
-    /// Whether `record` proves that it has lost a decision.
-    pub fn lacks(&self, record: &Registration) -> bool {
-        self.get(record.id).is_none_or(|stored| stored.revision < record.revision)
-    }
-
     /// This, with only the indexes that `count`.
     pub(crate) fn with_only(mut self, count: impl Fn(&Registration) -> bool) -> Self {
-        self.indexes.retain(|index| count(index));
+        self.strangers.extend(self.indexes.extract_if(.., |index| !count(index)));
         self
+    }
+
+    /// This, with the others again.
+    pub(crate) fn with_strangers(&self) -> Self {
+        let strangers = self.strangers.iter().filter(|it| self.get(it.id).is_none());
+        let indexes = strangers.chain(&self.indexes).cloned().collect();
+        Self { indexes, strangers: Vec::new(), ..self.clone() }
     }
 
     /// Whether it is as lakepin writes them.
@@ -220,19 +256,9 @@ impl Registry {
         self.indexes.iter().all(|index| index.is_sound())
     }
 
-    /// This, with whatever `record` proves that it has lost.
-    pub fn with_record(&self, record: &Registration) -> Self {
-        let mut healed = self.clone();
-        let stored = self.get(record.id).map_or(record, |stored| stored);
-        let age = |it: &Registration| (it.revision, it.is_of_format_7);
-        let mut latest = if age(record) > age(stored) { record } else { stored }.clone();
-        latest.notes = match record.is_of_format_7 && !stored.is_of_format_7 {
-            true => record.notes.with_those_of(&stored.notes),
-            false => stored.notes.with_those_of(&record.notes),
-        };
-        latest.is_of_format_7 = stored.is_of_format_7 || record.is_of_format_7;
-        healed.put(latest);
-        healed
+    /// The earliest format that has room for all its indexes.
+    pub(crate) fn format(&self) -> u32 {
+        self.indexes.iter().map(|index| index.format()).max().unwrap_or(STATE_FORMAT)
     }
 }
 
@@ -242,7 +268,7 @@ impl Registration {
         let binding = Binding {
             name: Some(name.clone()),
             addresses: vec![address.to_owned()],
-            is_stamped: true,
+            expects_a_stamp: true,
             ..Binding::default()
         };
         Self {
@@ -257,6 +283,7 @@ impl Registration {
             dropped_in: None,
             purged_drop_ms: None,
             is_of_format_7: true,
+            decisions: Some(Decisions { first_revision: 1, ..Decisions::default() }),
             notes: Notes::default(),
         }
     }
@@ -264,6 +291,28 @@ impl Registration {
     /// Whether it has not been dropped.
     pub fn is_live(&self) -> bool {
         self.life == Life::Live
+    }
+
+    pub(crate) fn is_of_format_8(&self) -> bool {
+        self.decisions.is_some()
+    }
+
+    /// The format in which it is stored. Earlier releases would drop what later ones have added.
+    pub(crate) fn format(&self) -> u32 {
+        match (self.is_of_format_8(), self.is_of_format_7) {
+            (true, _) => WORK_FORMAT,
+            (false, true) => 7,
+            (false, false) => STATE_FORMAT,
+        }
+    }
+
+    /// Gives it today's format, once its notes have that.
+    pub(crate) fn raise_format(&mut self) {
+        if self.is_of_format_8() {
+            return;
+        }
+        self.is_of_format_7 = true;
+        self.decisions = Some(Decisions { first_revision: self.revision, ..Decisions::default() });
     }
 
     pub(crate) fn is_sound(&self) -> bool {
@@ -331,13 +380,30 @@ impl Registration {
     pub fn alter(&mut self, definition: Definition) {
         self.definitions.retain(|earlier| earlier.id != definition.id);
         self.definitions.push(Arc::new(definition));
+        self.decide(|it| &mut it.definition);
+    }
+
+    /// Decides that its definition stays, also if a running process knows of an alter that a restore has undone.
+    pub(crate) fn confirm_definition(&mut self) {
+        self.decisions.iter_mut().for_each(|it| it.definition.renew());
+    }
+
+    /// Decides on commits, and on whether it `expects_a_stamp`.
+    pub(crate) fn choose(&mut self, consent: Consent, expects_a_stamp: bool) {
+        (self.binding.commits, self.binding.expects_a_stamp) = (consent, expects_a_stamp);
+        self.decide(|it| &mut it.consent);
+    }
+
+    fn decide(&mut self, subject: fn(&mut Decisions) -> &mut Decision) {
+        self.decisions.iter_mut().map(subject).for_each(Decision::renew);
         self.revision += 1;
     }
 
     /// Decides on a drop or a purge.
     pub fn end(&mut self, life: Life) {
         self.purged_drop_ms = self.ended_at_ms().filter(|_| life == Life::Purged);
-        (self.life, self.revision) = (life, self.revision + 1);
+        self.life = life;
+        self.decide(|it| &mut it.binding);
     }
 
     /// Decides on another name.
@@ -348,7 +414,7 @@ impl Registration {
         }
         let earlier = std::mem::replace(&mut self.binding.name, name);
         self.binding.earlier_names.extend(earlier);
-        self.revision += 1;
+        self.decide(|it| &mut it.binding);
     }
 
     /// Decides that it belongs to the table `name` at `address`, which undoes a drop. The other
@@ -423,10 +489,10 @@ impl Binding {
         self.has_name(name) && self.has_address(address)
     }
 
-    /// Whether no table could get both indexes by its name. One without a stamp goes by it at any address.
+    /// Whether their stamps or their addresses tell the two indexes apart, even under one name.
     fn is_apart_from(&self, other: &Self) -> bool {
-        self.is_stamped
-            && other.is_stamped
+        self.expects_a_stamp
+            && other.expects_a_stamp
             && !self.addresses.iter().any(|it| other.has_address(it))
     }
 }

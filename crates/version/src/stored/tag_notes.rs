@@ -56,15 +56,12 @@ impl TagNote {
     pub(crate) fn sealed(self, name: &str) -> Self {
         let seal =
             self.definition.map(|it| TagSeal::new(name, self.snapshot_id, it, self.schema_id));
-        Self {
-            seal: self.seal.or(seal),
-            holds_by_name: false,
-            is_kept: false,
-            is_void: false,
-            gone_at_ms: None,
-            gives_way: false,
-            ..self
-        }
+        Self { seal: self.seal.or(seal), gone_at_ms: None, gives_way: false, ..self.undecided() }
+    }
+
+    /// The same without what `keep` and a release have decided.
+    pub(crate) fn undecided(self) -> Self {
+        Self { holds_by_name: false, is_kept: false, is_void: false, ..self }
     }
 
     /// Whether one note does for both tags.

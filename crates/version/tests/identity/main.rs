@@ -13,11 +13,9 @@ mod rules;
 mod world;
 
 use std::collections::{BTreeMap, HashSet};
-use std::hash::Hash;
 
 use itertools::Itertools;
 use rayon::prelude::*;
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::events::{Event, steps};
 use crate::promises::{Promise, answers, broken_by};
@@ -51,9 +49,7 @@ fn expand(
             findings.broken.entry(promise).or_insert_with(|| history().join("; "));
         }
         if goes_on {
-            let mut hasher = Xxh3Default::new();
-            after.hash(&mut hasher);
-            next.push((hasher.digest128(), (after, history().collect())));
+            next.push((after.digest(), (after, history().collect())));
         }
     }
     (findings, next)

@@ -24,7 +24,8 @@ pub enum Promise {
     /// One bind ends any refusal.
     BindEndsRefusal,
     /// A clone at another address changes nothing. Only an index that it has declared itself, and that
-    /// a `bind` took from it, is its own again once the registry has lost that `bind`.
+    /// a `bind` took from it, is its own again once the registry has lost that `bind`. After such a loss,
+    /// it also serves a table of its name that has neither an index nor a stamp, as one without commits does.
     CloneElsewhereChangesNothing,
     /// An index whose record is up to date outlives the registry. But a record may be forged, so it takes
     /// no index that a restored registry withholds from its table.
@@ -68,6 +69,10 @@ pub fn broken_by(event: Event, (before, old): Moment, (after, new): Moment) -> V
             (None, None) => {}
             (Some(index), Some(later)) if is_unchanged(index, later) => {}
             (Some(it), _) if before.truth.has_loss && before.truth.foreign.contains(&it.id) => {}
+            (None, Some(it))
+                if before.truth.has_loss
+                    && after.truth.foreign.contains(&it.id)
+                    && table.stamp.is_none() => {}
             _ if before.catalogs[event.at].address == ELSEWHERE => {
                 broken.0.push(CloneElsewhereChangesNothing)
             }

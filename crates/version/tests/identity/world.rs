@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 use lakepin_version::{Definition, Registration, Registry};
+use xxhash_rust::xxh3::Xxh3Default;
 
 /// The first address of the real catalog, its second, and that of a clone.
 pub const ADDRESSES: [&str; 3] = [HOME, MOVED, ELSEWHERE];
@@ -130,6 +131,27 @@ impl World {
         let (store, store_backup, replacing, count, truth) = Default::default();
         let catalogs = vec![catalog.clone()];
         Self { catalogs, store, catalog_backup: catalog, store_backup, replacing, count, truth }
+    }
+
+    /// The ids of decisions are random, so it takes in only which of them are equal.
+    pub fn digest(&self) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        self.hash(&mut hasher);
+        let stores = [&self.store].into_iter().chain(self.store_backup.as_deref());
+        let catalogs = self.catalogs.iter().chain([&self.catalog_backup]);
+        let records =
+            catalogs.flat_map(Catalog::tables).filter_map(|it| Some(&it.record.as_ref()?.0));
+        let indexes = stores.flat_map(|it| it.registry.indexes()).chain(records);
+        let mut seen = Vec::new();
+        for decisions in indexes.filter_map(|it| it.decisions.as_ref()) {
+            for ids in [decisions.binding.ids(), decisions.definition.ids()] {
+                seen.extend(ids);
+                ids.len().hash(&mut hasher);
+                ids.iter()
+                    .for_each(|id| seen.iter().position(|it: &u64| it == id).hash(&mut hasher));
+            }
+        }
+        hasher.digest128()
     }
 
     pub fn new_number(&mut self) -> u32 {

@@ -228,14 +228,17 @@ impl Invariants {
             }
         }
         let snapshot_of = |state: &IndexState| state.current.and_then(|entry| entry.snapshot_id);
-        let lake = self.world.lake.lock();
+        let mut lake = self.world.lake.lock();
         if let Some(served) = snapshot_of(old).filter(|id| lake.main().contains(id)) {
             require(
                 lake.ancestry(snapshot_of(new)).contains(&served),
                 "the current version went back",
             )?;
         }
-        if matches!(lake.manner, Manner::Willing | Manner::Crowded) {
+        if !table.metadata.properties().contains_key("lakepin.index") {
+            // No command that gives the consent has succeeded yet, so no tag is owed.
+            (after.claims, lake.untagged_at) = (Claims::forgiven(), lake.commits + 1);
+        } else if matches!(lake.manner, Manner::Willing | Manner::Crowded) {
             after.claims = before.claims;
             after.claims.check(&lake, table)?;
             if old.current != new.current {

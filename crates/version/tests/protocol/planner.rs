@@ -52,7 +52,9 @@ impl Planner {
         let index = self.follower.latest();
         let Index { table, mut state, store, .. } = index.clone();
         let versions = Versions::load_what_is_left(&mut state, &store).await?;
-        let is_behind = !state.is_caught_up(&table) || index.pending().is_some();
+        let has_another_definition =
+            state.current.is_some_and(|it| it.definition != index.latest().id);
+        let is_behind = !state.is_caught_up(&table) || has_another_definition;
         let skipped = index.lacking(&versions).first().copied().filter(|_| !is_behind);
         let outcome = if let Some(Lacking { snapshot_id: id, definition, schema_id }) = skipped {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.

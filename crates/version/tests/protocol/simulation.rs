@@ -221,6 +221,13 @@ impl Run {
         let declare = |process: Process| async move {
             match create(&process.catalog(), &name(), &spec(&filters), true).await {
                 Err(Error::AlreadyIndexed(_)) => {
+                    // Another operator has altered it, after a `create` that failed before its commit.
+                    if Index::load(&process.catalog(), &name()).await?.withheld()
+                        == Some(Withheld::Unstamped)
+                    {
+                        let on = CommitChoice { commits: true, ..CommitChoice::default() };
+                        choose_commits(&process.catalog(), &name(), on).await?;
+                    }
                     let edit = |_, _: &_| Ok(spec(&filters));
                     alter(&process.catalog(), &name(), edit).await.map(|(_, after)| after)
                 }

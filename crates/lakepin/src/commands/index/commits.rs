@@ -2,7 +2,7 @@
 
 use anyhow::{bail, ensure};
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{Chosen, CommitChoice, Error, Index, Withheld, is_of_old_trino, last_guard};
+use lakepin_version::{Chosen, CommitChoice, Error, Index, Withheld, is_of_old_engine, last_guard};
 
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
@@ -112,8 +112,8 @@ pub async fn announce_mode(catalog: &Catalog, index: &Index) {
             announce(format_args!(
                 "lakepin commits tags to {name}, which protect queries from expiry"
             ));
-            let sign = match table.metadata.snapshots().any(|it| is_of_old_trino(it)) {
-                true => ", as a Trino that wrote it did",
+            let sign = match table.metadata.snapshots().any(|it| is_of_old_engine(it)) {
+                true => ", as one that wrote it did",
                 false => "",
             };
             announce(format_args!(

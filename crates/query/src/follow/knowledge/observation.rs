@@ -23,8 +23,8 @@ pub struct Facts {
     pub last_commit_ms: i64,
     /// Rises with each version.
     pub generation: u64,
-    /// Rises with each change of the folders that the index may read.
-    pub folders_revision: u64,
+    /// Stands for the folders that the index may read.
+    pub folders_digest: u64,
     /// The newest version's root.
     pub root: Option<ObjectRef>,
     /// What that version is of.
@@ -216,7 +216,7 @@ mod tests {
             metadata_file,
             last_commit_ms: 0,
             generation: 1,
-            folders_revision: 1,
+            folders_digest: 1,
             root: None,
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
             head,

@@ -15,8 +15,8 @@ impl Observer {
     /// Reads the registry whenever a peer has seen another list.
     pub(super) async fn follow_folders(&self) {
         let mut state = self.state.subscribe();
-        let own = || self.follower.folders_revision();
-        while state.wait_for(|it| it.observation.facts.folders_revision != own()).await.is_ok() {
+        let own = || self.follower.folders_digest();
+        while state.wait_for(|it| it.observation.facts.folders_digest != own()).await.is_ok() {
             _ = self.read_state().await;
             sleep(RETRY_AFTER).await;
         }

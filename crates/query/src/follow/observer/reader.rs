@@ -247,7 +247,7 @@ impl CatalogReader {
             metadata_file,
             last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
-            folders_revision: registration.notes.folders_revision(),
+            folders_digest: registration.notes.folders_digest(),
             root: current.map(|entry| entry.root),
             indexed,
             head,

@@ -30,12 +30,12 @@ impl Follower {
     }
 
     /// Fails with [`Error::NotIndexed`] unless indexers may follow the table. It stores the index in today's
-    /// format, and at a bound address it records a rename and writes back what the registry has lost.
+    /// format, and writes back what the registry has lost. At a bound address it also records a rename.
     ///
     /// An indexer calls it before it works and now and then after. It makes no request while none is due.
     pub async fn claim(&self) -> Result<()> {
         let mut index = self.latest();
-        if self.claimed.load(Relaxed) != index.registration.revision
+        if self.claimed.lock().as_ref() != Some(&index.registration.binding)
             || (is_borrowing(&index.address)
                 && index.state.has_its_newest_in(&index.table)
                 && !index.is_idle_copy(&self.catalog).await?)
@@ -54,8 +54,11 @@ impl Follower {
         } else if index.awaits_upgrade() {
             index.store_upgrade(&self.catalog).await?;
             self.refresh().await?;
+        } else if index.remembered.as_ref().is_some_and(|it| index.source.registry.lacks(it)) {
+            index.amend(&self.catalog, |_| Ok(())).await?;
+            self.refresh().await?;
         }
-        self.claimed.store(registration.revision, Relaxed);
+        *self.claimed.lock() = Some(registration.binding.clone());
         Ok(())
     }
 
@@ -80,14 +83,15 @@ impl Follower {
         if noted.notes.homes != base.registration.notes.homes {
             base.leave_pointer(&self.catalog).await;
         }
+        let unchanged = base.source.registry.with_record(&base.registration);
         let replace = |index: &mut Registration| {
-            if *index == *base.registration {
+            if unchanged.get(index.id).is_some_and(|it| **it == *index) {
                 index.clone_from(&noted);
             }
             Ok(())
         };
         let ((), written) = base.amend(&self.catalog, replace).await?;
-        // An address that is not bound cannot write to a registry that has lost the index.
+        // An address that is not bound cannot write to a registry what only a record has told of.
         let turn = self.reads.table_turn.lock().await;
         self.latest.send_if_modified(|index| {
             if index.source.registry.lacks(&written) && index.registration == base.registration {

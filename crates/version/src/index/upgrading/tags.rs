@@ -168,6 +168,21 @@ impl<'a> EarlierRule<'a> {
     }
 }
 
+/// Makes each name kept that holds only since an earlier release has served it, so that its loss is reported and
+/// `keep` brings it back. The upgrade to format 7 left those as they were, so the tag may have gone already.
+pub(super) fn keep_given_names(notes: &mut Notes, table: &Table) {
+    for (name, notes) in &mut notes.tags {
+        if notes.iter().all(|it| !it.is_kept) {
+            let tagged = tagged_snapshot(table, name);
+            let recency = |it: &&mut TagNote| {
+                (Some(it.snapshot_id) == tagged, it.gone_at_ms.unwrap_or(i64::MAX))
+            };
+            let last = notes.iter_mut().filter(|it| it.holds_by_name).max_by_key(recency);
+            last.into_iter().for_each(|it| it.is_kept = true);
+        }
+    }
+}
+
 /// Notes without a definition, for the tags that `table` got while an `index` that has not been upgraded
 /// did not serve it. Another index may have.
 pub(crate) async fn doubts_on_return(

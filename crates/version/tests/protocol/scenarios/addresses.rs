@@ -397,10 +397,10 @@ async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark()
     let (head, created) = (old.ask(Ref("main".into())).unwrap(), old.definition().id);
     let definition = |name: &str| old.entry(Ref(name.into())).map(|it| it.definition);
     let altered = moved.bind_and_alter(&["notes"]).await.id;
+    moved.keep_plain("draft", first).await;
     moved.planner.step(false).await.unwrap();
     moved.world.set_clock();
     moved.keep_plain("paper", head).await;
-    moved.keep_plain("draft", first).await;
     assert_eq!(definition("paper"), Ok(altered));
     moved.idle(1).await;
     assert_eq!([definition("paper"), definition("draft")], [Ok(altered), Ok(created)]);

@@ -220,7 +220,7 @@ async fn one_refused_commit_does_not_leave_an_index_unrecorded() {
     };
     let (scene, ()) = tokio::join!(Scene::indexed(world.clone()), recover);
     let Index { table, registration, .. } = scene.index();
-    assert!(registration.binding.is_stamped);
+    assert!(registration.binding.expects_a_stamp);
     assert!(table.metadata.properties().contains_key("lakepin.record"));
 }
 

@@ -42,7 +42,7 @@ async fn earlier_releases_can_read_neither_the_record_nor_the_state() {
     let (table, _, store) = scene.load();
     serde_json::from_str::<EarlierHead>(&table.metadata.properties()["lakepin.head"]).unwrap_err();
     let file = store.storage().get(&format!("{}/state.json", store.location())).await.unwrap();
-    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 7);
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 8);
 }
 
 #[tokio::test(start_paused = true)]

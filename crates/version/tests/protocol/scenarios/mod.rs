@@ -9,6 +9,8 @@ mod reading;
 mod recovery;
 mod resets;
 mod resolving;
+mod restore_histories;
+mod restores;
 mod retagging;
 mod tag_histories;
 mod tagging;

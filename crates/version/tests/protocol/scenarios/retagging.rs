@@ -56,7 +56,7 @@ async fn a_tag_that_an_engine_sets_anew_has_its_kept_definition_until_a_release(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_engines_tag_has_the_definition_that_its_snapshot_had_when_it_was_kept() {
+async fn an_engines_tag_has_the_definition_that_served_when_it_was_kept() {
     let mut scene = Scene::indexed(timed_world()).await;
     let (older, head) = (scene.publish_append().await, scene.publish_append().await);
     let first = scene.definition().id;
@@ -66,15 +66,18 @@ async fn an_engines_tag_has_the_definition_that_its_snapshot_had_when_it_was_kep
     scene.planner.step(false).await.unwrap();
     scene.keep_plain("late", head).await;
     scene.keep_plain("older", older).await;
+    scene.keep("own", older).await;
+    while scene.planner.step(false).await.unwrap() {}
+    assert_eq!(scene.entry(Exact(older)).unwrap().definition, first);
     for moves_main in [false, true] {
         if moves_main {
             scene.world.move_main(older);
             scene.planner.step(false).await.unwrap();
         }
         scene.idle(600).await;
-        let found = ["unkept", "early", "late", "older"]
+        let found = ["unkept", "early", "late", "older", "own"]
             .map(|it| scene.entry(Ref(it.into())).map(|it| it.definition));
-        assert_eq!(found, [Err(UnknownDefinition), Ok(first), Ok(second), Ok(first)]);
+        assert_eq!(found, [Err(UnknownDefinition), Ok(first), Ok(second), Ok(second), Ok(first)]);
     }
 }
 
