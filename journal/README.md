@@ -159,6 +159,7 @@ An entry whose code has been deleted says so under its title.
 | [node-cache](node-cache.md) | A node's memory and disk caches | Current, but [disk-waves](disk-waves.md) replaces its blocking reads |
 | [disk-waves](disk-waves.md) | The disk cache on a slow or full disk | Current |
 | [allocator](allocator.md) | The choice of memory allocator | Current |
+| [charging-memory](charging-memory.md) | How a search pays for its memory, and the values of a few rows | Current |
 | [ordinary-outages](ordinary-outages.md) | Four ordinary events that stopped the service, and their fixes | Current |
 | [on-call](on-call.md) | The query log, metrics and alerts | Current |
 | [sampled-recall](sampled-recall.md) | Measuring recall on live traffic | Current |

@@ -12,7 +12,8 @@ No segment of the searched table has those fields, so each use becomes one of th
 | Use | Becomes |
 |---|---|
 | A test | Each largest part of a condition that tests one joined table runs there, and gives a list of keys, as a subquery does. A row without a partner has nulls. If nulls pass, the keys that fail are listed instead |
-| A group, a facet, or a sum or extreme | Keys with equal values form a class, and a list gives each key its class. The segments group by that, and the coordinator turns the classes into values. A sum takes the value times the group's rows, exactly |
+| A sum, a mean or an extreme of numbers | A list gives each key its number, and the segments measure that ([B652](bugs/B652-aggregates-over-joins-are-refused.md)) |
+| A group, a facet, or any other aggregate | Keys with equal values form a class, and a list gives each key its class. The segments group by that, and the coordinator turns the classes into values |
 | A selected column | The hits' keys are fetched with their rows, and looked up in the other table by one more query |
 
 The values by key are cached under the other table's live rows, each row's class under the list, and the groups as any tally is.

@@ -4,11 +4,12 @@ import json
 import random
 import re
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import FRAME_INDEX, Refused, frames
+from harness import FRAME_INDEX, Lake, Refused, Service, frames
 from harness.mining import mine
 from harness.oracle import same
 from harness.typed import COLUMNS, FLAGS, database_of, typed_rows
@@ -171,7 +172,7 @@ def test_what_has_no_meaning_is_refused(service, database):
         ({"select": ["ep.id"]}, "400 .*select: there is no column `ep.id`"),
         (
             {"join": JOINS, "group_by": ["id", "run", "flag", "few"]}
-            | {"aggregates": {"least": "min(cell.id)", "most": "max(ep.id)"}},
+            | {"aggregates": {"cells": "count(DISTINCT cell.id)", "eps": "count(DISTINCT ep.id)"}},
             "400 .*group_by: .* more than 5 expressions",
         ),
     ]:
@@ -246,3 +247,39 @@ def test_all_that_follows_an_answer_keeps_the_joined_snapshot(lake, service, tab
     assert hit["row"] == {"ep.episode_id": 4, "ep.site": "Pune", "ep.film": "4.mp4"}
     with pytest.raises(Refused, match="since: the filter reads another table"):
         service.search(table, join=EPISODES, filter="ep.site = 'Pune'", since=since)
+
+
+def of_joined_episodes(lake, service, name, episodes, rows, **request):
+    """The groups of some `rows` that are joined with their `episodes`."""
+    for suffix, table in [("episodes", episodes), ("frames", rows)]:
+        service.index(
+            lake.create_table(f"{name}.{suffix}", table), f"--filter={','.join(table.column_names)}"
+        )
+    join = {"ep": {"table": f"{name}.episodes", "on": ["episode"]}}
+    return service.search(f"{name}.frames", join=join, limit=0, **request)["aggregates"]
+
+
+def test_a_mean_of_a_joined_column_takes_no_group_for_each_of_its_values(lake, service):
+    """B652."""
+    seconds, rows = np.random.default_rng(1).uniform(5, 60, 10_000), np.arange(1_200_000)
+    episodes = pa.table({"episode": range(len(seconds)), "seconds": seconds})
+    rows = pa.table({"episode": rows // 120, "frame": rows % 120})
+    request = {"group_by": ["frame"], "aggregates": {"it": "avg(ep.seconds)"}}
+    groups = of_joined_episodes(lake, service, "timed", episodes, rows, **request)
+    assert [group["values"]["it"] for group in groups] == pytest.approx([seconds.mean()] * 120)
+
+
+def test_the_texts_of_as_many_joined_keys_as_the_limit_allows_can_be_counted(tmp_path):
+    """B652."""
+    keys = range(990_000)
+    videos = [
+        f"s3://videos/robots/chunk-000/observation.images.top/episode_{it}.mp4" for it in keys
+    ]
+    episodes, rows = pa.table({"episode": keys, "video": videos}), pa.table({"episode": range(10)})
+    with Lake(tmp_path) as lake:
+        service, request = (
+            Service(lake, nodes=1),
+            {"aggregates": {"it": "count(DISTINCT ep.video)"}},
+        )
+        [group] = of_joined_episodes(lake, service, "filmed", episodes, rows, **request)
+    assert group["values"]["it"] == 10

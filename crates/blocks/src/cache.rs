@@ -148,6 +148,12 @@ impl<T: Weight> Weight for Option<T> {
     }
 }
 
+impl<T: Weight> Weight for Arc<T> {
+    fn weight(&self) -> usize {
+        size_of::<T>() + T::weight(self)
+    }
+}
+
 impl<T: Copy + Any + Send + Sync> Weight for Vec<T> {
     fn weight(&self) -> usize {
         self.capacity() * size_of::<T>()

@@ -9,6 +9,7 @@
 mod cache;
 mod encoding;
 mod format;
+pub mod heap;
 mod join;
 mod object;
 mod patience;
@@ -32,6 +33,14 @@ pub enum Error {
     /// The computation's [`Patience`] is over.
     #[error("the search was stopped at its deadline")]
     Late,
+    /// The computation may not hold the [memory](heap) that it needs.
+    #[error("the search has no room for {bytes} bytes")]
+    NoRoom {
+        /// What it has come to need.
+        bytes: usize,
+        /// Whether that is more than it could ever get.
+        is_final: bool,
+    },
     /// Stored bytes fail their checksum or do not parse.
     #[error("corrupt index data: {0}")]
     Corrupt(String),

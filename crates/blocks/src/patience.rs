@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use crate::{Error, Result};
+use crate::{Error, Result, heap};
 
 /// The work between two looks at the clock. A step takes about as long as comparing a byte.
 const STEPS_A_LOOK: usize = 16 << 10;
@@ -68,7 +68,7 @@ impl Drop for Outer {
 }
 
 /// Counts so many `steps` of work. It is [`Error::Late`] soon after nobody waits for the running
-/// computation any longer, and from then on.
+/// computation any longer, and from then on. It is likewise [`Error::NoRoom`] once that holds too much.
 #[inline]
 pub fn go_on(steps: usize) -> Result<()> {
     STEPS_LEFT.set(STEPS_LEFT.get().saturating_sub(steps));
@@ -86,6 +86,7 @@ fn look() -> Result<()> {
     if WATCHING.with_borrow(|watching| watching.as_ref().is_some_and(Patience::is_over)) {
         return Err(Error::Late);
     }
+    heap::make_room(0)?;
     STEPS_LEFT.set(STEPS_A_LOOK);
     Ok(())
 }

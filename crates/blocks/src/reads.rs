@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -34,6 +36,8 @@ pub struct Reads {
     hinted: Mutex<Vec<(ObjectId, Block)>>,
     /// The missed blocks that the disk holds.
     on_disk: Mutex<Vec<(ObjectId, Block)>>,
+    /// Those that waves of the disk have brought.
+    bytes_from_disk: AtomicUsize,
     damaged: OnceLock<ObjectId>,
 }
 
@@ -46,6 +50,7 @@ impl Reads {
             wanted: Mutex::default(),
             hinted: Mutex::default(),
             on_disk: Mutex::default(),
+            bytes_from_disk: AtomicUsize::new(0),
             damaged: OnceLock::new(),
         }
     }
@@ -207,8 +212,7 @@ impl Reads {
         let mut wanted = std::mem::take(&mut *self.wanted.lock());
         wanted.append(&mut self.on_disk.lock());
         wanted.retain(|(object, block)| self.fetched(*object, block.range()).is_none());
-        wanted.sort_unstable_by_key(|(object, block)| (*object, block.offset));
-        wanted.dedup();
+        each_once(&mut wanted);
         wanted
     }
 
@@ -217,14 +221,18 @@ impl Reads {
         !self.on_disk.lock().is_empty()
     }
 
+    /// What it will hold from the disk after the next [`Self::read_disk`].
+    pub fn disk_bytes(&self) -> usize {
+        self.bytes_from_disk.load(Relaxed) + each_once(&mut self.on_disk.lock())
+    }
+
     /// Has the disk read the missed blocks that it holds, and tells whether there were any.
     pub async fn read_disk(&self) -> bool {
         let mut blocks = std::mem::take(&mut *self.on_disk.lock());
         if blocks.is_empty() {
             return false;
         }
-        blocks.sort_unstable_by_key(|(object, block)| (*object, block.offset));
-        blocks.dedup();
+        self.bytes_from_disk.fetch_add(each_once(&mut blocks), Relaxed);
         let wave = blocks.iter().map(|(object, block)| (*object, block.range())).collect();
         let read = self.cache.read_stored(wave).await;
         for ((object, block), stored) in blocks.into_iter().zip(read) {
@@ -274,6 +282,7 @@ impl Reads {
 
     /// Takes over all that `other` has fetched.
     pub fn absorb(&self, other: Self) {
+        self.bytes_from_disk.fetch_add(other.bytes_from_disk.into_inner(), Relaxed);
         for ((object, offset), bytes) in other.fetched.into_inner() {
             self.supply(object, offset, bytes);
         }
@@ -291,6 +300,13 @@ impl Reads {
         let within = (range.start - start) as usize..(range.end - start) as usize;
         (within.end <= bytes.len()).then(|| bytes.slice(within))
     }
+}
+
+/// Puts `blocks` in order without repeats, and gives their length.
+fn each_once(blocks: &mut Vec<(ObjectId, Block)>) -> usize {
+    blocks.sort_unstable_by_key(|(object, block)| (*object, block.offset));
+    blocks.dedup();
+    blocks.iter().map(|(_, block)| block.len as usize).sum()
 }
 
 /// An input of [`Reads::memo`] that was read from an immutable object: where it is stored, and the

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use lakepin_blocks::{Patience, to_bytes_in};
+use lakepin_blocks::{Patience, encoded_len, to_bytes_in};
 use lakepin_cluster::{Arrival, CallBatch, Cluster, NodeId};
 use lakepin_serving::admission::Timing;
 use serde::de::DeserializeOwned;
@@ -201,6 +201,11 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
 /// The bytes of a call's success.
 pub fn reply(value: impl Serialize) -> Bytes {
     encode(&Result::Ok(value)).into()
+}
+
+/// The same for a `value` that may be so large that its bytes should not grow by doubling.
+pub fn large_reply(value: impl Serialize) -> Bytes {
+    reply_of_size(&value, encoded_len(&value))
 }
 
 /// The same for a `value` that is known to take a little over so many `bytes`.

@@ -107,6 +107,21 @@ impl From<lakepin_blocks::Error> for Failure {
     fn from(error: lakepin_blocks::Error) -> Self {
         match error {
             lakepin_blocks::Error::Late => ErrorCode::DeadlineExceeded.because(error).into(),
+            lakepin_blocks::Error::NoRoom { bytes, is_final } => {
+                let needs = format!("a search of the index needs {} MiB", bytes.div_ceil(1 << 20));
+                let remedy = "narrow the filter, or use columns with shorter values";
+                let (code, cause) = match is_final {
+                    true => (
+                        ErrorCode::TooLarge,
+                        format!("{needs}, which is more than a query may hold: {remedy}"),
+                    ),
+                    false => (
+                        ErrorCode::Overloaded,
+                        format!("{needs}, for which there is no room: retry, or {remedy}"),
+                    ),
+                };
+                code.because(cause).into()
+            }
             _ => ErrorCode::StoreUnavailable.because(error).into(),
         }
     }

@@ -129,7 +129,9 @@ impl KeyLists {
     fn reserve(&self, name: ListName) -> Result<Vec<Reservation>> {
         let mut memory = self.admission.allowance(Use::Subquery);
         memory.covers(name.bytes);
-        Ok(memory.finish()?)
+        let mut memory = memory.finish()?;
+        memory.iter_mut().for_each(Reservation::note_filled);
+        Ok(memory)
     }
 
     fn held(&self, list: ObjectId) -> Option<Arc<HeldList>> {

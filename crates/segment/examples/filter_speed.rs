@@ -177,7 +177,13 @@ impl Table {
                 median_micros(|| {
                     each()
                         .map(|(s, rows)| {
-                            s.parts[field].facets(reads, s.object, rows, &column, None)
+                            s.parts[field].facets(
+                                reads,
+                                s.object,
+                                rows,
+                                (&column, usize::MAX),
+                                None,
+                            )
                         })
                         .collect_vec()
                 })

@@ -153,7 +153,10 @@ impl Mounted {
             self.map.spans(reads).is_err(),
         ];
         for part in columns().filters.into_iter().flat_map(|field| self.segment.filter(field)) {
-            failed.push(part.facets(reads, object, &rows, &Expression::column(0), None).is_err());
+            failed.push(
+                part.facets(reads, object, &rows, (&Expression::column(0), usize::MAX), None)
+                    .is_err(),
+            );
             failed.push(part.in_order(reads, object, &rows, true, None, 50).is_err());
             failed.push(part.column(reads, object).map(|column| column.group(9)).is_err());
         }

@@ -23,9 +23,9 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use foldhash::fast::RandomState;
 use futures::future::BoxFuture;
-use lakepin_blocks::{Cache, CacheKey, ObjectId, Wave};
+use lakepin_blocks::{Cache, CacheKey, ObjectId, Wave, heap};
 use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 
 use disk::Disk;
 #[cfg(not(target_os = "linux"))]
@@ -40,14 +40,30 @@ const MAX_SHARDS: u64 = 32;
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
 
 type CachedAny = Arc<dyn Any + Send + Sync>;
-type Memory = quick_cache::sync::Cache<CacheKey, (CachedAny, usize), ByBytes, RandomState>;
+type Kept = (CachedAny, usize);
+type Memory = quick_cache::sync::Cache<CacheKey, Kept, ByBytes, RandomState, HandingBack>;
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<CacheKey, (CachedAny, usize)> for ByBytes {
-    fn weight(&self, _: &CacheKey, (_, bytes): &(CachedAny, usize)) -> u64 {
+impl Weighter<CacheKey, Kept> for ByBytes {
+    fn weight(&self, _: &CacheKey, (_, bytes): &Kept) -> u64 {
         *bytes as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// Hands each value that leaves to the thread that has pushed it out. That frees it, or else pays
+/// for it, so a search cannot hold more than the cache by passing it through there.
+#[derive(Clone, Default)]
+struct HandingBack(DefaultLifecycle<CacheKey, Kept>);
+
+impl Lifecycle<CacheKey, Kept> for HandingBack {
+    type RequestState =
+        <DefaultLifecycle<CacheKey, Kept> as Lifecycle<CacheKey, Kept>>::RequestState;
+
+    fn on_evict(&self, state: &mut Self::RequestState, key: CacheKey, kept: Kept) {
+        heap::note_taken(ByBytes.weight(&key, &kept) as usize);
+        self.0.on_evict(state, key, kept);
     }
 }
 
@@ -102,12 +118,8 @@ impl NodeCache {
             .estimated_items_capacity((memory_bytes >> 14) as usize)
             .build()
             .expect("the capacities are set");
-        let memory = Memory::with_options(
-            options,
-            ByBytes,
-            RandomState::default(),
-            DefaultLifecycle::default(),
-        );
+        let memory =
+            Memory::with_options(options, ByBytes, RandomState::default(), HandingBack::default());
         Self { memory, memory_bytes, disk }
     }
 
@@ -223,7 +235,9 @@ impl Cache for NodeCache {
     }
 
     fn keep_value(&self, key: CacheKey, value: CachedAny, bytes: usize) {
-        self.memory.insert(key, (value, bytes));
+        let kept = (value, bytes);
+        heap::note_given(ByBytes.weight(&key, &kept) as usize);
+        self.memory.insert(key, kept);
     }
 
     fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {

@@ -25,6 +25,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::AtomicPtr;
 
+use lakepin_blocks::heap;
 use rlimit::Resource;
 use tikv_jemalloc_sys::{
     MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_TCACHE_NONE, MALLOCX_ZERO, mallocx, rallocx,
@@ -51,7 +52,7 @@ pub fn address_limit() -> Option<u64> {
 }
 
 /// jemalloc, which has a short path only for plain allocating and freeing. Small blocks are zeroed and
-/// moved with those two.
+/// moved with those two. It tells [`heap`] of every block.
 struct Allocator;
 
 // SAFETY: every block comes from jemalloc, and goes back to it with the layout that it was given.
@@ -62,11 +63,13 @@ unsafe impl GlobalAlloc for Allocator {
             LARGE_BYTES.. => large(as_large(layout)).cast(),
             _ => unsafe { Jemalloc.alloc(layout) },
         };
+        heap::note_taken(layout.size());
         freed::note_growth(layout.size());
         or_from_freed(block, layout, large)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        heap::note_given(layout.size());
         unsafe { Jemalloc.dealloc(block, layout) }
     }
 
@@ -77,6 +80,7 @@ unsafe impl GlobalAlloc for Allocator {
             LARGE_BYTES.. => large(as_large(layout)).cast(),
             _ => unsafe { Jemalloc.alloc_zeroed(layout) },
         };
+        heap::note_taken(layout.size());
         freed::note_growth(layout.size());
         or_from_freed(block, layout, large)
     }
@@ -88,6 +92,8 @@ unsafe impl GlobalAlloc for Allocator {
             ..=SMALL_BYTES => unsafe { Plain.realloc(block, layout, size) },
             _ => unsafe { Jemalloc.realloc(block, layout, size) },
         };
+        heap::note_given(layout.size());
+        heap::note_taken(size);
         freed::note_growth(size);
         or_from_freed(moved, layout, large)
     }

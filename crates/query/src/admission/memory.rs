@@ -4,14 +4,17 @@
 //! quarters, and it can never take the last of the memory from the others. Switches share their
 //! buffers by this rule (Choudhury and Hahne's dynamic thresholds).
 
-use std::sync::Arc;
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{ClientId, Lane, Priority};
+use super::meter::{self, Meter};
+use super::{ClientId, Lane, MEMORY_BYTES, Priority};
 use crate::api::{ErrorCode, QueryError};
 use crate::limits::SMALL_ROW_BYTES;
 
@@ -22,6 +25,11 @@ pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 const HELD_PER_FREE: f64 = 3.0;
 const HELD_PER_FREE_BY_LARGE_QUERIES: f64 = 2.75;
 const MIB: u64 = 1 << 20;
+
+thread_local! {
+    /// What the search that runs on this thread has reserved beside its results.
+    pub(super) static WORKING_BYTES: Cell<u64> = const { Cell::new(0) };
+}
 
 /// What the queries on a node may hold together.
 #[derive(Debug, Clone)]
@@ -55,6 +63,8 @@ pub struct Reservation {
     memory: Memory,
     holder: Priority,
     bytes: u64,
+    /// The task whose searches may fill it, if it is for their results.
+    foreseen_by: Weak<Meter>,
 }
 
 /// An answer or a reply, which keeps its memory until it has been sent, however long that takes.
@@ -134,7 +144,22 @@ impl Memory {
         purpose: Use,
         bytes: u64,
     ) -> Result<Reservation, QueryError> {
-        self.take(holder, bytes, |_| true).ok_or_else(|| purpose.refusal(bytes))
+        let mut taken = self.take(holder, bytes, |_| true).ok_or_else(|| purpose.refusal(bytes))?;
+        if let Some(meter) = meter::current().filter(|_| purpose.is_result()) {
+            meter.foreseen_bytes.fetch_add(bytes, Relaxed);
+            taken.foreseen_by = Arc::downgrade(&meter);
+        }
+        Ok(taken)
+    }
+
+    /// No memory yet.
+    pub(super) fn nothing(&self, holder: Priority) -> Reservation {
+        Reservation { memory: self.clone(), holder, bytes: 0, foreseen_by: Weak::new() }
+    }
+
+    /// What one client's large queries may hold.
+    pub(super) fn most_held(&self) -> u64 {
+        most_held(self.0.bytes)
     }
 
     /// For what could as well wait. The client then holds no more than is left free.
@@ -165,7 +190,7 @@ impl Memory {
         ledger.free = free;
         ledger.held.insert(holder.client, lanes);
         self.0.gauge.increment(bytes as f64);
-        Some(Reservation { memory: self.clone(), holder, bytes })
+        Some(Reservation { memory: self.clone(), holder, bytes, foreseen_by: Weak::new() })
     }
 }
 
@@ -175,6 +200,10 @@ pub(super) fn most_held(bytes: u64) -> u64 {
 }
 
 impl Use {
+    fn is_result(self) -> bool {
+        !matches!(self, Self::Request | Self::Index)
+    }
+
     fn name_and_remedy(self) -> (&'static str, &'static str) {
         match self {
             Self::Request => ("large requests", "send fewer at once"),
@@ -193,6 +222,16 @@ impl Use {
         }
     }
 
+    /// Why so many `bytes` were refused. If that `is_final`, they would not fit an idle node either.
+    fn refusal_of(self, bytes: usize, is_final: bool) -> QueryError {
+        if !is_final {
+            return self.refusal(bytes as u64);
+        }
+        let ((name, remedy), most) = (self.name_and_remedy(), most_held(MEMORY_BYTES) / MIB);
+        ErrorCode::TooLarge
+            .because(format!("the query needs more than {most} MiB for {name}: {remedy}"))
+    }
+
     fn refusal(self, bytes: u64) -> QueryError {
         let ((name, remedy), mebibytes) = (self.name_and_remedy(), bytes.div_ceil(MIB));
         ErrorCode::Overloaded
@@ -207,7 +246,17 @@ impl Allowance {
             self.covered_bytes = bytes;
             match self.memory.reserve(self.holder, self.purpose, more as u64) {
                 Ok(reservation) => held.push(reservation),
-                Err(_) => self.held = Err(self.purpose.refusal(bytes as u64)),
+                Err(_) => {
+                    // A count needs all its parts at once, whereas a stream gives its rows back.
+                    let needed = match self.purpose {
+                        Use::Counts => {
+                            (meter::foreseen_bytes() + more).max(bytes - SMALL_ROW_BYTES)
+                        }
+                        _ => bytes - SMALL_ROW_BYTES,
+                    };
+                    let is_final = needed as u64 + WORKING_BYTES.get() > self.memory.most_held();
+                    self.held = Err(self.purpose.refusal_of(bytes, is_final));
+                }
             }
         }
         self.held.is_ok()
@@ -218,14 +267,17 @@ impl Allowance {
         self.covers(if bytes > self.covered_bytes { bytes + bytes / 8 } else { bytes })
     }
 
+    /// Gives back all but so many `bytes`.
+    pub fn keep_only(&mut self, bytes: usize) {
+        let share = (bytes as f64 / self.covered_bytes as f64).min(1.0);
+        self.covered_bytes = self.covered_bytes.min(bytes).max(SMALL_ROW_BYTES);
+        if let Ok(held) = &mut self.held {
+            *held = held.drain(..).map(|it| it.keep_share(share)).collect();
+        }
+    }
+
     /// What it holds, or why it was refused. No retry helps what would not fit an idle node.
     pub fn finish(self) -> Result<Vec<Reservation>, QueryError> {
-        let most = most_held(self.memory.0.bytes);
-        if self.held.is_err() && (self.covered_bytes - SMALL_ROW_BYTES) as u64 > most {
-            let ((name, remedy), most) = (self.purpose.name_and_remedy(), most / MIB);
-            return Err(ErrorCode::TooLarge
-                .because(format!("the query needs more than {most} MiB for {name}: {remedy}")));
-        }
         self.held
     }
 }
@@ -240,12 +292,34 @@ impl Reservation {
     pub fn keep_share(mut self, share: f64) -> Self {
         let bytes = (self.bytes as f64 * share) as u64;
         self.bytes -= bytes;
-        Self { memory: self.memory.clone(), holder: self.holder, bytes }
+        let (memory, foreseen_by) = (self.memory.clone(), self.foreseen_by.clone());
+        Self { memory, holder: self.holder, bytes, foreseen_by }
+    }
+
+    /// Notes that it is in use, so that no search can fill it.
+    pub fn note_filled(&mut self) {
+        let meter = std::mem::take(&mut self.foreseen_by).upgrade();
+        meter.inspect(|it| _ = it.foreseen_bytes.fetch_sub(self.bytes, Relaxed));
+    }
+
+    /// Whether it could be made to have so many `bytes`. It must not be for results.
+    pub(super) fn resize(&mut self, bytes: u64) -> bool {
+        let change = match bytes.checked_sub(self.bytes) {
+            Some(more) => self.memory.take(self.holder, more, |_| true),
+            None => Some(self.memory.nothing(self.holder)),
+        };
+        let Some(mut change) = change else { return false };
+        (change.bytes, self.bytes) = (self.bytes.saturating_sub(bytes), bytes);
+        true
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
+        if self.bytes == 0 {
+            return;
+        }
+        self.note_filled();
         let ledger = &mut *self.memory.0.ledger.lock();
         ledger.free += self.bytes;
         let mut lanes = ledger.held.remove(&self.holder.client).unwrap_or_default();

@@ -3,8 +3,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,8 @@ pub struct Meter {
     /// When the query came to its coordinator.
     query_came: Instant,
     has_outgrown: AtomicBool,
+    /// What it has reserved for the results of its searches.
+    pub(super) foreseen_bytes: AtomicU64,
     reading: Mutex<MeterTotals>,
 }
 
@@ -68,8 +70,8 @@ impl Meter {
     pub fn of_call(priority: Priority, patience: Patience, query_age: Duration) -> Arc<Self> {
         let now = Instant::now();
         let query_came = now.checked_sub(query_age).unwrap_or(now);
-        let (has_outgrown, reading) = Default::default();
-        Arc::new(Self { priority, patience, query_came, has_outgrown, reading })
+        let (has_outgrown, foreseen_bytes, reading) = Default::default();
+        Arc::new(Self { priority, patience, query_came, has_outgrown, foreseen_bytes, reading })
     }
 
     pub fn read(&self) -> MeterTotals {
@@ -146,6 +148,11 @@ pub fn charge_read(bytes: u64) {
 /// The priority of the running task. A node's own work has the default.
 pub fn priority() -> Priority {
     METER.try_with(|meter| meter.priority).unwrap_or_default()
+}
+
+/// What the running task has reserved for the results of its searches.
+pub(super) fn foreseen_bytes() -> usize {
+    METER.try_with(|meter| meter.foreseen_bytes.load(Relaxed) as usize).unwrap_or_default()
 }
 
 /// When the running task's query came to its coordinator. A node's own work is always new.

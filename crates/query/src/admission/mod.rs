@@ -21,6 +21,7 @@ pub mod thread_clock;
 mod thread_shares;
 mod threads;
 mod turns;
+mod working;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, U
 use meter::{Meter, MeterTotals};
 pub use peaks::PeakTurn;
 use peaks::Peaks;
+pub use working::Room;
 
 /// What the queries on a node may hold together.
 const MEMORY_BYTES: u64 = 1536 << 20;
@@ -191,6 +193,16 @@ impl Admission {
     /// The same for something whose size is not known yet.
     pub fn allowance(&self, purpose: Use) -> Allowance {
         self.memory.allowance(meter::priority(), purpose)
+    }
+
+    /// The same for something that also shrinks.
+    pub fn room(&self) -> Room {
+        Room::new(&self.memory)
+    }
+
+    /// Runs a `search`, which pays for all the memory that it holds.
+    pub fn charged<T>(&self, search: impl FnOnce() -> T) -> T {
+        working::charged(&self.memory, search)
     }
 
     /// Waits for the memory that it takes to parse a request's filters and words, until the `deadline`.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
-use crate::calls::reply;
+use crate::calls::large_reply;
 use crate::failure::Result;
 use crate::protocol::Reply;
 use crate::protocol::clips::{
@@ -49,7 +49,7 @@ impl Leaf<'_> {
         };
         let value = self.on_matches(&session, find).await?;
         let _memory = memory.into_inner().finish()?;
-        Ok(reply(Reply { value, cost: session.take_cost() }))
+        Ok(large_reply(Reply { value, cost: session.take_cost() }))
     }
 }
 
@@ -86,13 +86,11 @@ fn rows_of(
     memory: &mut Allowance,
 ) -> lakepin_blocks::Result<Option<ListedRows>> {
     let (mut found, mut rows, mut bytes) = (ListedRows::new(), 0, 0);
-    let fields = [&search.by[..], search.order.as_slice()].concat();
     all(scopes.iter().map(|scope| {
         let segment = &scope.mounted.segment;
         let (part_of, object) = (&|field| segment.filter(field), segment.parts_id());
         let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
-        let working_bytes = columns.bytes_for_tuples(&fields);
-        if rows > search.most || !memory.covers_growing(working_bytes + COPIES * bytes) {
+        if rows > search.most || !memory.covers_growing(COPIES * bytes) {
             return Ok(());
         }
         let mut groups = Vec::new();
@@ -108,7 +106,7 @@ fn rows_of(
                 held.push((value, scope.row(row)));
                 (rows, bytes) = (rows + 1, bytes + BYTES_A_LISTED_ROW);
             }
-            rows <= search.most && memory.covers_growing(working_bytes + COPIES * bytes)
+            rows <= search.most && memory.covers_growing(COPIES * bytes)
         })?;
         let held = groups.into_iter().map(|(_, group, rows)| (group, rows));
         found.extend(held.filter(|(_, rows)| !rows.is_empty()));

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use itertools::Itertools;
-use lakepin_blocks::{Reads, Result, all};
+use lakepin_blocks::{Reads, Result, all, heap};
 use lakepin_segment::Address;
 use lakepin_segment::text::TextQuery;
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use super::matching::DistinctValues;
 use super::ties::{SortTie, key_bytes};
 use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
-use crate::calls::reply;
+use crate::calls::large_reply;
 use crate::mount::Version;
 use crate::protocol::{GroupChoice, Order, Place, RankedRow, Reply, RowId, SortKey, Window};
 
@@ -56,7 +56,7 @@ impl Leaf<'_> {
         if let (Ok([lone]), Some(columns)) = (ranked.as_deref_mut(), &window.selection) {
             lone.values = Box::pin(self.searcher.cached_row(version, columns, lone)).await;
         }
-        let reply = ranked.map(|value| reply(Reply { value, cost: session.take_cost() }));
+        let reply = ranked.map(|value| large_reply(Reply { value, cost: session.take_cost() }));
         search.memory.into_inner().finish()?;
         reply
     }
@@ -127,7 +127,7 @@ impl First<'_> {
             Order::Column { field, descending } => (Some(column(field)?), descending),
         };
         let groups = column(distinct_by)?;
-        let mut first = vec![None; groups.ranks()];
+        let mut first = heap::filled(None, groups.ranks())?;
         scope.mounted.row_map.for_each_ordinal(reads, &scope.rows, |row, ordinal| {
             let key = match keys.as_ref().map_or(0, |keys| keys.rank(row) as u32) {
                 0 => u32::MAX,

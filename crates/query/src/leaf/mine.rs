@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::{Leaf, SegmentMatches};
 use crate::admission::Use;
-use crate::calls::reply;
+use crate::calls::large_reply;
 use crate::failure::Result;
 use crate::limits::CLIPPED_ROWS;
 use crate::protocol::Reply;
@@ -93,7 +93,7 @@ impl Leaf<'_> {
             tokio::task::yield_now().await;
         }
         let _memory = memory.into_inner().finish()?;
-        Ok(reply(Reply { value, cost: session.take_cost() }))
+        Ok(large_reply(Reply { value, cost: session.take_cost() }))
     }
 }
 

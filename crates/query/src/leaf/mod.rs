@@ -287,7 +287,10 @@ impl Leaf<'_> {
         let Some((field, cells)) = foreseen.filter(|_| self.objects.ranges.is_at_ease()) else {
             return;
         };
-        session.timed(|| matching::hint_cells(&session.reads, self, field, &cells));
+        _ = session.timed(|| {
+            matching::hint_cells(&session.reads, self, field, &cells);
+            Ok(())
+        });
         let wave = session.reads.take_wave_beside(under_way);
         if session.admit_ahead(&wave) {
             let reads = Reads::new(self.searcher.cache.clone());

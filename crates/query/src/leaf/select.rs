@@ -41,13 +41,9 @@ fn select(
         let segment = &mounted.segment;
         let (part_of, object) = (&|field| segment.filter(field), segment.parts_id());
         let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
-        let working_bytes = match selecting {
-            Selecting::Values(_) | Selecting::Sought(..) => 0,
-            Selecting::Tuples(fields) => columns.bytes_for_tuples(fields),
-        };
         let mut may_grow = |keys: &KeyUnion| {
             keys.known_parts().all(|part| check_subquery_keys(part).is_ok())
-                && memory.covers_growing(working_bytes + COPIES * keys.bytes())
+                && memory.covers_growing(COPIES * keys.bytes())
         };
         match selecting {
             Selecting::Values(selected) => {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use lakepin_blocks::{ObjectId, Reads, Wave};
+use lakepin_blocks::{Error, ObjectId, Reads, Wave};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Searcher;
 use super::ahead::Ahead;
 use super::matching::Matches;
-use crate::admission::{Admission, Reservation, Use};
+use crate::admission::{Admission, Reservation, Room, Use};
 use crate::failure::Result;
 use crate::protocol::Cost;
 
@@ -25,6 +25,8 @@ pub struct Session {
     pub(super) ahead: Ahead,
     admission: Arc<Admission>,
     memory: Mutex<Vec<Reservation>>,
+    /// For the blocks that it has from the disk.
+    disk_room: Mutex<Room>,
     cost: Mutex<Cost>,
 }
 
@@ -36,6 +38,7 @@ impl Session {
             ahead: Ahead::default(),
             admission: searcher.admission.clone(),
             memory: Mutex::default(),
+            disk_room: Mutex::new(searcher.admission.room()),
             cost: Mutex::default(),
         }
     }
@@ -73,13 +76,24 @@ impl Session {
         self.reads = Reads::new(searcher.cache.clone());
         self.ahead = Ahead::default();
         self.memory.get_mut().clear();
+        self.disk_room.get_mut().fits(0);
     }
 
-    /// Counts the time of `compute` as searching.
-    pub fn timed<T>(&self, compute: impl FnOnce() -> T) -> T {
+    /// Runs every search of the index. It counts the time, and charges all memory that the search takes,
+    /// with that of the blocks which it then awaits from the disk.
+    pub fn timed<T>(
+        &self,
+        search: impl FnOnce() -> lakepin_blocks::Result<T>,
+    ) -> lakepin_blocks::Result<T> {
         let started = Instant::now();
-        let outcome = compute();
+        let outcome = self.admission.charged(search);
         self.cost.lock().search_us += started.elapsed().as_micros() as u64;
+        if matches!(outcome, Err(Error::Pending)) {
+            let bytes = self.reads.disk_bytes();
+            if !self.disk_room.lock().fits(bytes) {
+                return Err(Error::NoRoom { bytes, is_final: false });
+            }
+        }
         outcome
     }
 

@@ -52,16 +52,18 @@ fn tally(
                 counting.distinct_by.map(|field| DistinctValues::column(reads, mounted, field));
             // The facets' blocks are asked for in the same wave, even if the groups are missing.
             let known_groups = groups.as_ref().and_then(|groups| groups.as_deref().ok());
-            let count = Count::of(rows, known_groups);
+            let count = Count::of(rows, known_groups)?;
             let facets = all(counting.facets.iter().map(|facet| {
                 if !memory.covers(held_bytes) {
                     return Ok(Facet::new());
                 }
-                let Some(part) = mounted.segment.filter(facet.field()) else {
-                    return Ok([(None, count.clone())].into());
+                let counts: Facet = match mounted.segment.filter(facet.field()) {
+                    Some(part) => {
+                        let (object, of) = (mounted.id(), (facet, FACET_VALUES));
+                        part.facets(reads, object, rows, of, known_groups)?.into_iter().collect()
+                    }
+                    None => [(None, Count::of(rows, known_groups)?)].into(),
                 };
-                let counts = part.facets(reads, mounted.id(), rows, facet, known_groups)?;
-                let counts = counts.into_iter().take(FACET_VALUES + 1).collect();
                 held_bytes += Tally::bytes_of(&counts);
                 Ok(counts)
             }));

@@ -17,7 +17,7 @@ use crate::{RowBits, RowSet};
 /// A bin is full at any of these, which bound the work of looking up one key.
 const FULL_KEYS: usize = 2_048;
 const FULL_KEY_BYTES: usize = 128 << 10;
-const FULL_POSTING_BYTES: usize = 8 << 10;
+pub(super) const FULL_POSTING_BYTES: usize = 8 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum StoredKeys<'a> {

@@ -1,35 +1,32 @@
-//! The values of an expression by row, in the two forms that grouping needs. Each is made from the
-//! column's index in one wave, and is kept in memory.
+//! The values of an expression by row.
+//!
+//! Those of a whole segment are kept in memory. So they are made for a few rows only if they are small,
+//! and otherwise such a query finds the values of its own rows alone.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, Reads, Result, Weight};
+use lakepin_blocks::{ObjectId, Reads, Result, Weight, heap};
 
-use super::alike::Alike;
+use super::alike::{Alike, Sought};
+use super::bin::FULL_POSTING_BYTES;
 use super::expression::Expression;
 use super::key::{Key, KeyRef, SortedKeys};
 use super::part::FilterPart;
 use crate::RowSet;
 
-/// A row has one value of an expression that has more, and so a set for each would cost too much.
-pub(super) const MOST_SETS: usize = 64;
+/// The distinct values of a whole segment are small if they take no more. They then fit in any node's cache.
+pub(super) const SMALL_BYTES: usize = 16 << 20;
+/// What a value takes beside its text, at most.
+const BYTES_A_VALUE: usize = size_of::<i128>();
 pub(super) const WORD_ROWS: u32 = u64::BITS;
 /// Runs are short if they have fewer rows than this on average.
 const SHORT_RUN_ROWS: u32 = 8;
 
 /// Something of each row of a word.
 pub(super) type Word<T> = [T; WORD_ROWS as usize];
-
-/// The rows of each value, null included.
-pub(super) struct Sets {
-    pub values: Vec<(Option<Key>, RowSet)>,
-    /// How many [`ValueRuns`] they would make.
-    pub runs: usize,
-}
 
 /// The value of each run of neighbouring rows that are alike. A segment has similar rows side by side,
 /// so the runs of a label are long.
@@ -48,87 +45,99 @@ enum StoredRanks {
 }
 
 impl FilterPart {
-    /// Absent if `expression` has many values, unless the column is a list.
-    pub(super) fn sets_of(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        expression: &Expression,
-    ) -> Result<Arc<Option<Sets>>> {
-        reads.memo((object, self, expression), |reads, (object, part, expression)| {
-            let most = if part.list && !expression.is_of_map() { usize::MAX } else { MOST_SETS };
-            if expression.functions.is_empty() && part.key_count as usize > most {
-                return Ok(None);
-            }
-            let nulls = part.nulls_of(reads, object, expression, &RowSet::all(part.rows));
-            let mut found = BTreeMap::<Key, (Vec<RowSet>, Vec<u32>)>::new();
-            part.for_each_alike(reads, object, expression, |key, alike| {
-                let (sets, rows) = found.entry(expression.value(key)).or_default();
-                match alike {
-                    Alike::Set(set) => sets.push(set),
-                    Alike::Posting(it) => it.for_each(part.rows, |row| rows.push(row))?,
-                }
-                Ok(found.len() <= most)
-            })?;
-            let nulls = Some((None, nulls?)).filter(|(_, rows)| !rows.is_empty());
-            let set_of = |(value, (mut sets, rows)): (Key, (Vec<RowSet>, Vec<u32>))| {
-                sets.extend((!rows.is_empty()).then(|| RowSet::from_iter(rows)));
-                (Some(value), RowSet::union(&sets))
-            };
-            Ok((found.len() <= most).then(|| {
-                let values = found.into_iter().map(set_of).chain(nulls).collect_vec();
-                let words = values.iter().flat_map(|(_, rows)| rows.words());
-                let runs = words.map(|(_, word)| run_starts(word).count_ones() as usize).sum();
-                Sets { values, runs }
-            }))
-        })
-    }
-
+    /// Those of all rows, or at least of a `few`. Other rows may then have any rank.
     pub(super) fn runs_of(
         &self,
         reads: &Reads,
         object: ObjectId,
         expression: &Expression,
+        few: Option<&RowSet>,
     ) -> Result<Arc<ValueRuns>> {
+        if let Some(small) = self.small_runs(reads, object, expression)? {
+            return Ok(small);
+        }
+        if let Some(among) = few {
+            let (sought, nulls) =
+                (self.sought(among), self.nulls_of(reads, object, expression, among));
+            let found = self.find_runs(reads, object, (expression, &sought), Found::default());
+            return found?.into_runs(nulls?, self.rows).map(Arc::new);
+        }
         reads.memo((object, self, expression), |reads, (object, part, expression)| {
             let nulls = part.nulls_of(reads, object, expression, &RowSet::all(part.rows));
-            let (mut values, mut computed) =
-                (SortedKeys::default(), IndexSet::<Key, RandomState>::default());
-            let mut starts = Starts::default();
-            part.for_each_alike(reads, object, expression, |key, alike| {
-                let rank = if expression.functions.is_empty() {
-                    values.push(key);
-                    values.len()
-                } else {
-                    computed.insert_full(expression.value(key)).0 + 1
-                };
-                starts.add(alike, part.rows, rank as u32).map(|()| true)
-            })?;
-            starts.add(Alike::Set(nulls?), part.rows, 0)?;
-            if !computed.is_empty() {
-                let mut ranks = vec![0; computed.len() + 1];
-                for (index, value) in computed.iter().enumerate().sorted_unstable_by_key(|it| it.1)
-                {
-                    values.push(value.as_ref());
-                    ranks[index + 1] = values.len() as u32;
-                }
-                starts.0.iter_mut().for_each(|(_, rank)| *rank = ranks[*rank as usize]);
-            }
-            Ok(ValueRuns::new(values, &starts.0, part.rows))
+            let empty = part.room_for_runs(reads, object, expression)?;
+            part.find_runs(reads, object, (expression, &Sought::All), empty)?
+                .into_runs(nulls?, part.rows)
         })
     }
 
-    /// About the most memory that it takes to make [`ValueRuns`]. A run takes at least a bit in the index.
-    pub(super) fn bytes_for_runs(&self) -> usize {
-        let runs = u64::from(self.rows).min(8 * self.key_bytes()) as usize;
-        16 * runs + 24 * self.key_count as usize + self.rows as usize / 4
+    /// Those of all rows, if their values are small. Takes one wave.
+    pub(super) fn small_runs(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        expression: &Expression,
+    ) -> Result<Option<Arc<ValueRuns>>> {
+        let kept =
+            reads.memo((object, self, expression), |reads, (object, part, expression)| {
+                let stored_keys = (part.key_bytes() as usize)
+                    .saturating_sub(FULL_POSTING_BYTES * part.bins.len());
+                let has_long_keys = part.has_texts() && stored_keys > SMALL_BYTES;
+                let has_many_keys = BYTES_A_VALUE * part.key_count as usize > SMALL_BYTES;
+                if expression.functions.is_empty() && (has_long_keys || has_many_keys) {
+                    return Ok(None);
+                }
+                let nulls = part.nulls_of(reads, object, expression, &RowSet::all(part.rows));
+                let empty = Found { most_bytes: Some(SMALL_BYTES), ..Found::default() };
+                let found = part.find_runs(reads, object, (expression, &Sought::All), empty)?;
+                found
+                    .is_within()
+                    .then(|| found.into_runs(nulls?, part.rows).map(Arc::new))
+                    .transpose()
+            })?;
+        Ok(Option::clone(&kept))
     }
-}
 
-impl Sets {
-    /// About the most memory that it takes to make [`ValueRuns`] of the same values. Each word starts one.
-    pub fn bytes_for_runs(&self) -> usize {
-        32 * self.runs
+    /// Buffers for all rows, since those that doubled would take up to three times as much.
+    fn room_for_runs(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        expression: &Expression,
+    ) -> Result<Found> {
+        let (mut found, mut text_bytes) = (Found::default(), None);
+        if expression.functions.is_empty() {
+            if self.has_texts() {
+                self.for_each_alike(reads, object, (expression, &Sought::All), |key, _| {
+                    *text_bytes.get_or_insert(0) += key.bytes().len();
+                    Ok(true)
+                })?;
+            }
+            found.values.reserve(self.key_count as usize, text_bytes)?;
+            heap::reserve(&mut found.starts, self.key_count as usize + 1)?;
+        }
+        Ok(found)
+    }
+
+    fn find_runs(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        (expression, sought): (&Expression, &Sought),
+        mut found: Found,
+    ) -> Result<Found> {
+        self.for_each_alike(reads, object, (expression, sought), |key, alike| {
+            let (rank, is_new) = if expression.functions.is_empty() {
+                found.values.reserve_for(key)?;
+                found.values.push(key);
+                (found.values.len(), true)
+            } else {
+                let (index, is_new) = found.computed.insert_full(expression.value(key));
+                (index + 1, is_new)
+            };
+            found.bytes += if is_new { BYTES_A_VALUE + key.bytes().len() } else { 0 };
+            found.add(alike, self.rows, rank as u32).map(|()| found.is_within())
+        })?;
+        Ok(found)
     }
 }
 
@@ -139,8 +148,15 @@ fn run_at((starts, earlier): (u64, u32), bit: u32) -> usize {
 }
 
 /// The bits of `word` whose lower neighbours are not set.
-fn run_starts(word: u64) -> u64 {
+pub(super) fn run_starts(word: u64) -> u64 {
     word & !(word << 1)
+}
+
+/// Those of some `bits`, which are not all zero, that come before the next of the `starts` of runs.
+#[inline(always)]
+pub(super) fn first_run(bits: u64, starts: u64) -> u64 {
+    let later_starts = starts & (!1 << bits.trailing_zeros());
+    bits & !later_starts & later_starts.wrapping_sub(1)
 }
 
 /// The places of the bits that are set.
@@ -153,32 +169,75 @@ pub(super) fn bits_of(mut word: u64) -> impl Iterator<Item = u32> {
     })
 }
 
-/// The first row of each run, with its rank, in any order.
+/// Values and their runs, as they are found.
 #[derive(Default)]
-struct Starts(Vec<(u32, u32)>);
+struct Found {
+    /// The first row of each run, with its rank, in any order.
+    starts: Vec<(u32, u32)>,
+    values: SortedKeys,
+    /// In place of those, the values of a function, which come in any order.
+    computed: IndexSet<Key, RandomState>,
+    /// Those of the values.
+    bytes: usize,
+    most_bytes: Option<usize>,
+}
 
-impl Starts {
+impl Found {
+    fn is_within(&self) -> bool {
+        self.most_bytes.is_none_or(|most| self.bytes <= most)
+    }
+
     fn add(&mut self, alike: Alike<'_>, rows: u32, rank: u32) -> Result<()> {
-        let mut next = 0;
-        match alike {
-            Alike::Set(set) => {
-                for (place, word) in set.words() {
-                    let starts = bits_of(run_starts(word));
-                    self.0.extend(starts.map(|bit| (place * WORD_ROWS + bit, rank)));
-                }
-                Ok(())
-            }
-            Alike::Posting(posting) => posting.for_each(rows, |row| {
-                self.0.extend((row != next || row % WORD_ROWS == 0).then_some((row, rank)));
+        let Alike::Set(set) = alike else {
+            heap::reserve(&mut self.starts, 1)?;
+            let mut next = 0;
+            return alike.for_each(rows, |row| {
+                self.starts.extend((row != next || row % WORD_ROWS == 0).then_some((row, rank)));
                 next = row + 1;
-            }),
+            });
+        };
+        let runs = set.words().map(|(_, word)| run_starts(word).count_ones() as usize).sum();
+        heap::reserve(&mut self.starts, runs)?;
+        for (place, word) in set.words() {
+            let starts = bits_of(run_starts(word));
+            self.starts.extend(starts.map(|bit| (place * WORD_ROWS + bit, rank)));
         }
+        Ok(())
+    }
+
+    fn into_runs(mut self, nulls: RowSet, rows: u32) -> Result<ValueRuns> {
+        self.add(Alike::Set(nulls), rows, 0)?;
+        if !self.computed.is_empty() {
+            return ValueRuns::of_unsorted(self.computed, self.starts, rows);
+        }
+        self.values.shrink_to_fit();
+        ValueRuns::new(self.values, &self.starts, rows)
     }
 }
 
 impl ValueRuns {
-    /// `starts` has the first row of each run with its rank, in any order.
-    pub fn new(values: SortedKeys, starts: &[(u32, u32)], rows: u32) -> Self {
+    /// `starts` has the first row of each run, in any order, with the place of its value from 1.
+    pub fn of_unsorted(
+        found: IndexSet<Key, RandomState>,
+        mut starts: Vec<(u32, u32)>,
+        rows: u32,
+    ) -> Result<Self> {
+        let has_texts = matches!(found.first(), Some(Key::Bytes(_)));
+        let mut values = SortedKeys::default();
+        values.reserve(found.len(), has_texts.then(|| found.iter().map(Key::text_len).sum()))?;
+        heap::make_room(found.len() * size_of::<(u32, usize, &Key)>())?;
+        let mut ranks = vec![0; found.len() + 1];
+        for (index, value) in found.iter().enumerate().sorted_unstable_by_key(|it| it.1) {
+            values.push(value.as_ref());
+            ranks[index + 1] = values.len() as u32;
+        }
+        drop(found);
+        starts.iter_mut().for_each(|(_, rank)| *rank = ranks[*rank as usize]);
+        Self::new(values, &starts, rows)
+    }
+
+    /// The same with the ranks of `values`.
+    fn new(values: SortedKeys, starts: &[(u32, u32)], rows: u32) -> Result<Self> {
         let mut words = vec![(1u64, 0); rows.div_ceil(WORD_ROWS) as usize];
         for (row, _) in starts {
             words[(row / WORD_ROWS) as usize].0 |= 1 << (row % WORD_ROWS);
@@ -187,16 +246,17 @@ impl ValueRuns {
         for (starts, earlier) in &mut words {
             (*earlier, count) = (count, count + starts.count_ones());
         }
-        let mut ranks = vec![0; count as usize];
+        let mut ranks = heap::filled(0, count as usize)?;
         for &(row, rank) in starts {
             ranks[run_at(words[(row / WORD_ROWS) as usize], row % WORD_ROWS)] = rank;
         }
         let mut runs = Self { values, words, ranks: StoredRanks::ByRun(ranks) };
         if count > rows / SHORT_RUN_ROWS && u16::try_from(runs.values.len()).is_ok() {
+            heap::make_room(runs.words.len() * size_of::<Word<u16>>())?;
             let of_word = |place| runs.ranks_of_word(place).map(|rank| rank as u16);
             runs.ranks = StoredRanks::ByRow((0..runs.words.len() as u32).map(of_word).collect());
         }
-        runs
+        Ok(runs)
     }
 
     /// How many runs there are.
@@ -241,6 +301,17 @@ impl ValueRuns {
         of_rows
     }
 
+    /// The runs in these `bits` of the word at `place`, each as its rank and its number of rows.
+    #[inline(always)]
+    pub fn runs_in(&self, place: u32, mut bits: u64) -> impl Iterator<Item = (u32, u32)> {
+        std::iter::from_fn(move || {
+            let first = (bits != 0).then(|| bits.trailing_zeros())?;
+            let run = first_run(bits, self.starts(place));
+            bits ^= run;
+            Some((self.rank_at(place, first), run.count_ones()))
+        })
+    }
+
     /// How many ranks there are.
     pub fn ranks(&self) -> usize {
         self.values.len() + 1
@@ -251,22 +322,12 @@ impl ValueRuns {
     }
 }
 
-impl Weight for Sets {
-    fn weight(&self) -> usize {
-        let of = |(value, rows): &(Option<Key>, RowSet)| {
-            value.as_ref().map_or(0, |it| it.as_ref().bytes().len()) + rows.weight()
-        };
-        size_of_val(&self.values[..]) + self.values.iter().map(of).sum::<usize>()
-    }
-}
-
 impl Weight for ValueRuns {
-    /// The values have grown by doubling.
     fn weight(&self) -> usize {
         let of_ranks = match &self.ranks {
             StoredRanks::ByRun(ranks) => size_of_val(&ranks[..]),
             StoredRanks::ByRow(ranks) => size_of_val(&ranks[..]),
         };
-        2 * self.values.bytes() + size_of_val(&self.words[..]) + of_ranks
+        self.values.bytes() + size_of_val(&self.words[..]) + of_ranks
     }
 }

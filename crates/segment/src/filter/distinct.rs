@@ -47,7 +47,7 @@ impl Distinct {
 pub(super) struct DistinctRanks {
     /// Each is a group and a rank.
     found: HashSet<(u32, u32)>,
-    text_bytes: usize,
+    pub text_bytes: usize,
 }
 
 impl DistinctRanks {

@@ -62,6 +62,9 @@ pub enum Function {
 }
 
 impl Expression {
+    /// The keys themselves, of whichever column it is applied to.
+    pub(super) const KEY: Self = Self { field: 0, functions: Vec::new() };
+
     /// The column itself.
     pub fn column(field: i32) -> Self {
         Self { field, functions: Vec::new() }

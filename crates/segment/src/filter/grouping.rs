@@ -10,11 +10,13 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::{Either, Itertools, izip};
-use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
+use lakepin_blocks::{ObjectId, Reads, Result, all, go_on, heap};
 use multiversion::multiversion;
 
+use super::alike::FEW_FROM_ONE_IN;
 use super::by_code::ByCode;
-use super::by_row::{MOST_SETS, Sets, ValueRuns, WORD_ROWS};
+use super::by_row::{ValueRuns, WORD_ROWS, first_run};
+use super::by_value::{MOST_SETS, Sets};
 use super::expression::Expression;
 use super::inversion::Inversion;
 use super::key::{Key, KeyRef};
@@ -50,17 +52,24 @@ pub struct FilterColumns<'a> {
     pub part_of: &'a dyn Fn(i32) -> Option<&'a FilterPart>,
 }
 
+impl FilterColumns<'_> {
+    /// These `rows`, if they are so few that their values should be found without those of all others.
+    pub(super) fn if_few(self, rows: &RowSet) -> Option<&RowSet> {
+        (rows.len() <= self.rows / FEW_FROM_ONE_IN).then_some(rows)
+    }
+}
+
 /// What grouping may take.
 pub struct Room<'a> {
     /// It stops soon after it has more groups.
     pub most_groups: usize,
-    /// Whether it may hold so many bytes. It stops if not.
+    /// Whether its groups may take so many bytes. It stops if not.
     pub covers: &'a mut dyn FnMut(usize) -> bool,
 }
 
 impl Grouping {
-    /// Adds the rows `among` a segment's to `totals`, unless that outgrows its `room`. Takes two waves
-    /// at most, and adds nothing before the last.
+    /// Adds the rows `among` a segment's to `totals`, unless that outgrows its `room`. It adds nothing
+    /// before its last wave.
     pub fn add_rows(
         &self,
         columns: FilterColumns,
@@ -71,19 +80,18 @@ impl Grouping {
         let FilterColumns { reads, object, rows, part_of } = columns;
         let parts = self.by.iter().enumerate();
         let parts = parts.filter_map(|(at, it)| Some((at, it, part_of(it.field)?))).collect_vec();
-        let values = self
-            .measures
-            .iter()
-            .filter_map(|it| Some(it.bytes_for(part_of(it.expression()?.field)?)));
-        let of_lookups = self.lookups.iter().map(|it| columns.bytes_for_lookup(it));
-        let mut held_bytes = totals.bytes() + values.chain(of_lookups).sum::<usize>();
+        let held_bytes = totals.bytes();
         if !(room.covers)(held_bytes) {
             return Ok(());
         }
         let gauges = all(self.measures.iter().map(|it| it.gauge(columns, among)));
         let looked_up = izip!(self.by.len().., &self.lookups);
-        let mut by_runs = looked_up.map(|(at, it)| Ok((at, columns.looked_up(it)?))).collect_vec();
-        let sets = all(parts.iter().map(|(_, it, part)| part.sets_of(reads, object, it)))?;
+        let mut by_runs =
+            looked_up.map(|(at, it)| Ok((at, columns.looked_up(it, among)?))).collect_vec();
+        // Each value of a list makes a group, unless its rows have another list that is empty.
+        let lists = parts.iter().filter(|(_, it, part)| part.list && !it.is_of_map()).count();
+        let wanted = (among, if lists > 1 { usize::MAX } else { room.most_groups });
+        let sets = all(parts.iter().map(|(_, it, part)| part.sets_of(reads, object, it, wanted)))?;
         let are_few = by_runs.is_empty() && are_few(&sets, among, rows, &self.measures);
         let mut by_sets = Vec::new();
         for (&(at, expression, part), sets) in parts.iter().zip(&sets) {
@@ -91,13 +99,10 @@ impl Grouping {
                 Some(sets) if are_few || part.list && !expression.is_of_map() => {
                     by_sets.push((at, sets))
                 }
-                sets => {
-                    held_bytes += sets.as_ref().map_or(part.bytes_for_runs(), Sets::bytes_for_runs);
-                    if !(room.covers)(held_bytes) {
-                        return Ok(());
-                    }
-                    by_runs.push(part.runs_of(reads, object, expression).map(|runs| (at, runs)));
-                }
+                _ => by_runs.push(
+                    part.runs_of(reads, object, expression, columns.if_few(among))
+                        .map(|it| (at, it)),
+                ),
             }
         }
         by_sets.sort_by_key(|(_, sets)| sets.values.len());
@@ -119,11 +124,13 @@ impl Grouping {
             groups: 0,
             room,
             held_bytes,
+            key_bytes: 0,
             is_refused: false,
         };
         splitter.split(among, &by_sets, &by_runs)?;
         splitter.held_bytes += splitter.gauges.iter().map(Gauge::text_bytes).sum::<usize>();
         if splitter.is_covered() {
+            heap::make_room(splitter.text_bytes())?;
             *totals += splitter.into_totals();
         }
         Ok(())
@@ -139,7 +146,7 @@ fn are_few(sets: &[Arc<Option<Sets>>], among: &RowSet, rows: u32, measures: &[Me
     let groups = sets.iter().map(|it| it.values.len()).fold(1, usize::saturating_mul);
     let (in_pieces, by_code) = costs(among, rows, sets.iter().map(|it| it.runs));
     // To read its values, each group's set is cut into pieces too.
-    let reads_values = measures.iter().any(|measure| measure.expression().is_some());
+    let reads_values = measures.iter().any(|measure| !matches!(measure, Measure::Count(_)));
     let cost_a_word = if reads_values { WORDS_A_PIECE } else { 1 + measures.len() };
     groups.saturating_mul(words.min(matching) * cost_a_word) <= in_pieces.min(by_code)
 }
@@ -156,21 +163,14 @@ impl Measure {
     /// The values that it reads.
     pub(super) fn expression(&self) -> Option<&Expression> {
         match self {
-            Self::Count(_) => None,
+            Self::Count(_) | Self::LookedUp(..) => None,
             Self::Numbers(_, of) | Self::Bytes { of, .. } | Self::Distinct(of) => Some(of),
-        }
-    }
-
-    /// The memory of the values of that column's `part`.
-    fn bytes_for(&self, part: &FilterPart) -> usize {
-        match self {
-            Self::Numbers(..) => size_of::<i64>() * part.rows as usize,
-            _ => part.bytes_for_runs(),
         }
     }
 
     fn gauge(&self, columns: FilterColumns, among: &RowSet) -> Result<Gauge> {
         let FilterColumns { reads, object, rows, part_of } = columns;
+        let few = columns.if_few(among);
         let of_values = |of: &Expression, source: &dyn Fn(&FilterPart) -> Result<MeasureSource>| {
             let Some(part) = part_of(of.field) else {
                 return Ok(Gauge::new(None, MeasureSource::Nothing));
@@ -187,14 +187,18 @@ impl Measure {
             Self::Numbers(fold, of) => of_values(of, &|part| {
                 Ok(MeasureSource::Numbers(*fold, part.numbers_of(reads, object, of)?))
             }),
+            Self::LookedUp(fold, lookup) => Ok(Gauge::new(
+                None,
+                MeasureSource::of_runs(*fold, columns.looked_up(lookup, among)?),
+            )),
             Self::Distinct(of) => {
-                let runs = part_of(of.field).map(|part| part.runs_of(reads, object, of));
+                let runs = part_of(of.field).map(|part| part.runs_of(reads, object, of, few));
                 let source =
                     runs.transpose()?.map_or(MeasureSource::Nothing, MeasureSource::Distinct);
                 Ok(Gauge::new(None, source))
             }
             &Self::Bytes { is_least, ref of } => of_values(of, &|part| {
-                Ok(MeasureSource::Bytes { is_least, runs: part.runs_of(reads, object, of)? })
+                Ok(MeasureSource::Bytes { is_least, runs: part.runs_of(reads, object, of, few)? })
             }),
         }
     }
@@ -246,6 +250,8 @@ struct Splitter<'a, 'r> {
     room: Room<'r>,
     /// All but what is the same for each group.
     held_bytes: usize,
+    /// Those of the texts in the groups' keys.
+    key_bytes: usize,
     /// Whether it has once lacked memory, and so left rows out.
     is_refused: bool,
 }
@@ -338,7 +344,12 @@ impl<'a> Splitter<'a, '_> {
         let dense_codes = codes.min(MOST_DENSE_CODES).min(rows.len().into()) as usize;
         let (in_pieces, by_code) = costs(rows, self.rows, runs.iter().map(|it| it.count()));
         let needs_pieces = self.gauges.iter().any(|it| {
-            matches!(it.source, MeasureSource::Bytes { .. } | MeasureSource::Distinct(_))
+            matches!(
+                it.source,
+                MeasureSource::Bytes { .. }
+                    | MeasureSource::Distinct(_)
+                    | MeasureSource::Runs { .. }
+            )
         });
         let are_codes_few = codes <= MOST_DENSE_CODES.min(rows.len().into()) / CODE_ROWS;
         if by_code < in_pieces && are_codes_few && !needs_pieces {
@@ -408,7 +419,7 @@ impl<'a> Splitter<'a, '_> {
     /// Begins the group of the chosen values, and gives its number from 1.
     fn open_group(&mut self) -> u32 {
         let values = izip!(&self.ranked, &self.key).filter_map(|(of, &rank)| of.value(rank));
-        self.held_bytes += values.map(|key| key.bytes().len()).sum::<usize>();
+        self.key_bytes += values.map(|key| key.bytes().len()).sum::<usize>();
         self.keys.extend(&self.key);
         self.groups += 1;
         self.groups as u32
@@ -424,13 +435,24 @@ impl<'a> Splitter<'a, '_> {
     }
 
     fn is_covered(&mut self) -> bool {
+        let bytes = self.bytes();
+        self.is_refused |= !(self.room.covers)(bytes);
+        !self.is_refused
+    }
+
+    /// What the earlier totals take, and what its groups will.
+    fn bytes(&self) -> usize {
         // A group is in a list that grows, here or among the totals, and once more on its way there.
         let bytes_a_group = self.gauges.iter().map(Gauge::bytes_a_total).sum::<usize>()
             + 3 * Totals::bytes_of(self.key.len() + self.gauges.len()) / 2;
         let distinct_bytes = self.gauges.iter().map(|it| it.distinct.bytes()).sum::<usize>();
-        self.is_refused |=
-            !(self.room.covers)(self.held_bytes + distinct_bytes + bytes_a_group * self.groups);
-        !self.is_refused
+        self.held_bytes + self.key_bytes + distinct_bytes + bytes_a_group * self.groups
+    }
+
+    /// The length of the texts that [`Self::into_totals`] copies at most.
+    fn text_bytes(&self) -> usize {
+        let of_gauge = |it: &Gauge| it.text_bytes() + it.distinct.text_bytes;
+        self.key_bytes + self.gauges.iter().map(of_gauge).sum::<usize>()
     }
 
     fn into_totals(self) -> Totals {
@@ -483,8 +505,7 @@ fn cut(
     for &(place, word) in words {
         let (mut left, starts) = (word, runs.iter().fold(0, |all, runs| all | runs.starts(place)));
         while left != 0 {
-            let later_starts = starts & (!1 << left.trailing_zeros());
-            let bits = left & !later_starts & later_starts.wrapping_sub(1);
+            let bits = first_run(left, starts);
             pieces.push(GroupedRows { bits, place, group: 0 });
             left ^= bits;
         }

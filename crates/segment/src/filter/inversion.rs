@@ -1,9 +1,9 @@
 //! Tells which values of a list the rows of a small group have, so that it is not split by all others.
 
 use itertools::Itertools;
-use lakepin_blocks::{Result, go_on};
+use lakepin_blocks::{Result, go_on, heap};
 
-use super::by_row::Sets;
+use super::by_value::Sets;
 use crate::RowSet;
 
 /// Each row with the rank of each of its values, ascending.
@@ -20,6 +20,7 @@ impl Inversion {
 
     /// That one, which has so many `entries`.
     pub fn new(sets: &Sets, among: &RowSet, entries: usize) -> Result<Self> {
+        heap::make_room(Self::BYTES_AN_ENTRY * entries)?;
         let mut entries = Vec::with_capacity(entries);
         for (rank, (_, set)) in (0..).zip(&sets.values) {
             go_on(set.len() as usize)?;

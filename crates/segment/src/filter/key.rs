@@ -2,6 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use iceberg::spec::{PrimitiveType, Type};
+use lakepin_blocks::{Result, heap};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
@@ -161,6 +162,26 @@ pub(super) struct SortedKeys {
 impl SortedKeys {
     pub fn of_numbers(numbers: Vec<i128>) -> Self {
         Self { numbers, ..Self::default() }
+    }
+
+    /// Makes room for so many more `keys`, which are numbers unless they have `text_bytes`.
+    #[inline]
+    pub fn reserve(&mut self, keys: usize, text_bytes: Option<usize>) -> Result<()> {
+        let Some(text_bytes) = text_bytes else { return heap::reserve(&mut self.numbers, keys) };
+        heap::reserve(&mut self.bytes, text_bytes)?;
+        heap::reserve(&mut self.ends, keys)
+    }
+
+    /// The same for one `key`.
+    #[inline]
+    pub fn reserve_for(&mut self, key: KeyRef<'_>) -> Result<()> {
+        self.reserve(1, matches!(key, Key::Bytes(_)).then_some(key.bytes().len()))
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.numbers.shrink_to_fit();
+        self.bytes.shrink_to_fit();
+        self.ends.shrink_to_fit();
     }
 
     #[inline]

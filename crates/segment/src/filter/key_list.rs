@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{Error, ObjectId, Result, go_on};
+use lakepin_blocks::{Error, ObjectId, Result, Weight, go_on};
 use serde::{Deserialize, Serialize};
 
 use super::key::{Key, KeyRef, SortedKeys};
@@ -122,6 +122,12 @@ impl KeyList {
 
     pub(super) fn seeker(&self) -> KeySeeker<'_> {
         KeySeeker { pages: &self.0, index: 0 }
+    }
+}
+
+impl Weight for KeyList {
+    fn weight(&self) -> usize {
+        self.bytes()
     }
 }
 

@@ -5,16 +5,16 @@ use std::ops::RangeInclusive;
 use lakepin_blocks::{ObjectId, Reads, Result};
 use serde::{Deserialize, Serialize};
 
-use super::bin::holds_any;
+use super::expression::Expression;
 use super::key::{Key, float_of_rank, float_rank};
 use super::part::FilterPart;
 use super::predicate::Condition;
 use super::ranges::KeyRanges;
 use super::{Predicate, real_reach};
-use crate::{RowBits, RowSet};
+use crate::RowSet;
 
 impl FilterPart {
-    /// Shows `visit` each row of `among` that is not null, by ascending key. Takes one wave.
+    /// Shows `visit` each row of `among` that is not null, by ascending key. Until its last wave it may leave some out.
     pub fn for_each_keyed_row(
         &self,
         reads: &Reads,
@@ -22,13 +22,9 @@ impl FilterPart {
         among: &RowSet,
         mut visit: impl FnMut(&Key, u32),
     ) -> Result<()> {
-        let bits = RowBits::of(among, self.rows);
-        let wanted = |payload: &[u8]| holds_any(payload, self.rows, &bits);
-        self.for_each_key_of_bins(reads, object, wanted, |key, rows| {
-            let mut owned = None;
-            for &row in rows.iter().filter(|row| bits.contains(**row)) {
-                visit(owned.get_or_insert_with(|| key.owned()), row);
-            }
+        self.for_each_alike(reads, object, (&Expression::KEY, &self.sought(among)), |key, alike| {
+            let key = key.owned();
+            alike.for_each(self.rows, |row| visit(&key, row)).map(|()| true)
         })
     }
 }

@@ -1,80 +1,83 @@
-//! Gives each row the number that a list has for its key, so that it can be grouped by another table's columns.
+//! Gives each row the number that a list has for its key, so that it can be grouped or measured by another table's columns.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use itertools::Itertools;
-use lakepin_blocks::{ITEM_STEPS, Result, StoredInput, go_on};
+use indexmap::IndexSet;
+use lakepin_blocks::{ITEM_STEPS, Result, StoredInput, go_on, heap};
 
 use super::by_row::{ValueRuns, WORD_ROWS, bits_of};
 use super::grouping::FilterColumns;
-use super::key::{Key, SortedKeys};
+use super::key::Key;
 use super::key_list::KeyList;
 use super::totals::Lookup;
+use super::tuples::{read_part, write_part};
+use crate::RowSet;
 
-/// What it takes to remember one key's number, beside the key's own columns.
-const BYTES_A_KEY: usize = 96;
+/// The numbers of no more keys are remembered. Where most rows have a key of their own, few come again.
+const MOST_KNOWN: usize = 1 << 18;
 
 /// The key in a [`Lookup`]'s list that gives a `tuple` this `number`.
-pub(super) fn entry(tuple: &[u8], number: u32) -> Vec<u8> {
-    [tuple, &number.to_le_bytes()].concat()
+pub(super) fn entry(tuple: &[u8], number: i128) -> Vec<u8> {
+    let mut entry = tuple.to_vec();
+    write_part(Some(Key::Number(number)), &mut entry);
+    entry
 }
 
 /// No tuple is the start of another.
-fn number_of(tuple: &[u8], list: &KeyList) -> Option<u32> {
+fn number_of(tuple: &[u8], list: &KeyList) -> Option<Key> {
     let entry = list.seeker().first_from(Key::Bytes(tuple))?.bytes();
-    Some(u32::from_le_bytes(entry.strip_prefix(tuple)?.try_into().ok()?))
+    Some(read_part(entry.strip_prefix(tuple)?, &[false])??.owned())
 }
 
 impl FilterColumns<'_> {
-    /// About the most memory that it takes to find each row's number.
-    pub(super) fn bytes_for_lookup(self, Lookup { fields, .. }: &Lookup) -> usize {
-        let parts = fields.iter().filter_map(|field| (self.part_of)(*field));
-        let keys = parts.map(|it| it.key_count as usize + 1).fold(1, usize::saturating_mul);
-        2 * self.bytes_for_tuples(fields) + BYTES_A_KEY * keys.min(self.rows as usize)
-    }
-
-    /// Each row's number. Takes one wave, and is kept in memory.
-    pub(super) fn looked_up(self, lookup: &Lookup) -> Result<Arc<ValueRuns>> {
+    /// The number of each row `among` some. Those of all rows are kept in memory, unless these are few
+    /// and the key's values are not small.
+    pub(super) fn looked_up(self, lookup: &Lookup, among: &RowSet) -> Result<Arc<ValueRuns>> {
+        if self.if_few(among).is_some() && !self.large_columns(&lookup.fields)?.is_empty() {
+            return self.numbers_of(lookup, among).map(Arc::new);
+        }
         let inputs = (self.object, self.rows, StoredInput((), self.part_of), lookup);
         self.reads.memo(inputs, |reads, (object, rows, part_of, lookup)| {
             let columns = FilterColumns { reads, object, rows, part_of: &|field| part_of.1(field) };
-            let starts = columns.runs_of_numbers(lookup)?;
-            let numbers = starts.iter().filter_map(|it| it.1).sorted_unstable().dedup();
-            let numbers = numbers.collect_vec();
-            let rank_of = |number| numbers.partition_point(|it| Some(*it) <= number) as u32;
-            let starts =
-                starts.into_iter().map(|(row, number)| (row, rank_of(number))).collect_vec();
-            let values = SortedKeys::of_numbers(numbers.into_iter().map(i128::from).collect());
-            Ok(ValueRuns::new(values, &starts, rows))
+            columns.numbers_of(lookup, &RowSet::all(rows))
         })
     }
 
-    /// The first row of each run that has one number, with that. Each word starts a run.
-    fn runs_of_numbers(self, lookup: &Lookup) -> Result<Vec<(u32, Option<u32>)>> {
-        let (values, list) = (self.values_of(&lookup.fields)?, lookup.list.keys()?);
-        let (mut known, mut runs) = (HashMap::<Box<[u32]>, _>::default(), Vec::new());
+    fn numbers_of(self, lookup: &Lookup, among: &RowSet) -> Result<ValueRuns> {
+        let (values, list) =
+            (self.values_of(&lookup.fields, self.if_few(among))?, lookup.list.keys()?);
+        let (mut known, mut numbers) = (HashMap::<Box<[u32]>, u32>::default(), IndexSet::default());
         let (mut ranks, mut tuple, columns) = (Vec::new(), Vec::new(), 0..lookup.fields.len());
-        for place in 0..self.rows.div_ceil(WORD_ROWS) {
+        let mut starts = Vec::new();
+        for (place, _) in among.words() {
+            heap::reserve(&mut starts, WORD_ROWS as usize)?;
             let mut last = None;
             for row in bits_of(values.starts(place)).map(|bit| place * WORD_ROWS + bit) {
                 go_on(ITEM_STEPS)?;
                 ranks.clear();
                 ranks.extend(columns.clone().map(|column| values.rank(column, row)));
-                let number = known.get(&ranks[..]).copied().unwrap_or_else(|| {
+                let found = known.get(&ranks[..]).copied().unwrap_or_else(|| {
                     tuple.clear();
                     values.write(row, columns.clone(), &mut tuple);
-                    *known.entry(ranks[..].into()).or_insert(number_of(&tuple, list))
+                    if known.len() == MOST_KNOWN {
+                        known.clear();
+                    }
+                    let found =
+                        number_of(&tuple, list).map_or(0, |it| numbers.insert_full(it).0 + 1);
+                    *known.entry(ranks[..].into()).or_insert(found as u32)
                 });
-                runs.extend((last.replace(number) != Some(number)).then_some((row, number)));
+                starts.extend((last.replace(found) != Some(found)).then_some((row, found)));
             }
         }
-        Ok(runs)
+        ValueRuns::of_unsorted(numbers, starts, self.rows)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::super::tests::{Columns, named};
     use super::super::{KeyUnion, write_tuple};
     use super::*;
@@ -91,15 +94,16 @@ mod tests {
                 write_tuple(&keys.collect_vec(), &mut tuple);
                 tuple
             };
-            let (share, most) = (rng.f32(), rng.choice([1, 20, u32::MAX]).unwrap());
+            let (share, most) = (rng.f32(), rng.choice([1, 20, i128::MAX]).unwrap());
             let listed = (0..rows).map(tuple_of).unique().filter(|_| rng.f32() < share);
-            let listed = listed.collect_vec().into_iter().map(|tuple| (tuple, rng.u32(..most)));
+            let listed =
+                listed.collect_vec().into_iter().map(|tuple| (tuple, rng.i128(-most..most)));
             let numbers: HashMap<_, _> = listed.collect();
             let list = KeyUnion::of_bytes(numbers.iter().map(|(tuple, it)| entry(tuple, *it)));
             let lookup = Lookup { fields: fields[..].into(), list: named(list.unwrap()) };
-            let runs = table.search(|columns| columns.looked_up(&lookup));
+            let runs = table.search(|columns| columns.looked_up(&lookup, &RowSet::all(rows)));
             for row in 0..rows {
-                let expected = numbers.get(&tuple_of(row)).map(|it| Key::Number((*it).into()));
+                let expected = numbers.get(&tuple_of(row)).map(|it| Key::Number(*it));
                 assert_eq!(runs.value(runs.rank_at(row / WORD_ROWS, row % WORD_ROWS)), expected);
             }
         }

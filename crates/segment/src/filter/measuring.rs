@@ -6,7 +6,8 @@ use multiversion::multiversion;
 
 use super::by_row::{ValueRuns, bits_of};
 use super::distinct::DistinctRanks;
-use super::key::{Key, KeyRef};
+use super::float_sum::FloatSum;
+use super::key::{Key, KeyRef, float_of_rank};
 use super::numbers::Numbers;
 use super::totals::{Fold, Total};
 use crate::RowSet;
@@ -43,8 +44,25 @@ pub(super) enum MeasureSource {
         runs: Arc<ValueRuns>,
     },
     Distinct(Arc<ValueRuns>),
+    /// Numbers that were looked up.
+    Runs {
+        runs: Arc<ValueRuns>,
+        bytes_a_total: usize,
+    },
     /// A column that the segment lacks.
     Nothing,
+}
+
+impl MeasureSource {
+    pub fn of_runs(fold: Fold, runs: Arc<ValueRuns>) -> Self {
+        let floats = (0..runs.ranks() as u32).filter_map(|rank| match runs.value(rank)? {
+            Key::Number(number) => Some(float_of_rank(number)),
+            Key::Bytes(_) => None,
+        });
+        let bytes_a_total =
+            if fold == Fold::SumOfFloats { FloatSum::most_bytes(floats) } else { 0 };
+        Self::Runs { runs, bytes_a_total }
+    }
 }
 
 impl Gauge {
@@ -67,6 +85,7 @@ impl Gauge {
     pub fn bytes_a_total(&self) -> usize {
         match &self.source {
             MeasureSource::Numbers(Fold::SumOfFloats, numbers) => numbers.float_sum_bytes(),
+            MeasureSource::Runs { bytes_a_total, .. } => *bytes_a_total,
             MeasureSource::Distinct(_) => size_of::<super::distinct::Distinct>(),
             _ => 0,
         }
@@ -147,6 +166,15 @@ fn add_pieces(
                     true => Total::Least(value(ranks.min())),
                     false => Total::Greatest(value(ranks.max())),
                 };
+            }
+        }
+        MeasureSource::Runs { runs, .. } => {
+            for piece in pieces {
+                for (rank, rows) in runs.runs_in(piece.place, taken(piece)) {
+                    if let Some(value) = runs.value(rank) {
+                        totals[piece.group as usize].add_equal_rows(value.owned(), rows.into());
+                    }
+                }
             }
         }
         MeasureSource::Distinct(_) | MeasureSource::Nothing => {}

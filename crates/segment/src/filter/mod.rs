@@ -8,6 +8,7 @@ mod bin;
 mod build;
 mod by_code;
 mod by_row;
+mod by_value;
 mod calendar;
 mod columns;
 mod distinct;
@@ -15,6 +16,8 @@ mod elements;
 mod evaluate;
 mod expression;
 mod facets;
+#[cfg(test)]
+mod few_rows_tests;
 mod float_sum;
 mod grouping;
 mod inversion;

@@ -7,8 +7,9 @@
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, Reads, Result, Weight};
+use lakepin_blocks::{ObjectId, Reads, Result, Weight, heap};
 
+use super::alike::Sought;
 use super::by_row::{WORD_ROWS, Word, bits_of};
 use super::expression::Expression;
 use super::float_sum::FloatSum;
@@ -51,9 +52,11 @@ impl FilterPart {
         expression: &Expression,
     ) -> Result<Arc<Numbers>> {
         reads.memo((object, self, expression), |reads, (object, part, expression)| {
-            let mut by_row = ByRow::Short(vec![0; part.rows.next_multiple_of(WORD_ROWS) as usize]);
-            part.for_each_alike(reads, object, expression, |key, alike| {
+            let rows = part.rows.next_multiple_of(WORD_ROWS) as usize;
+            let mut by_row = ByRow::Short(heap::filled(0, rows)?);
+            part.for_each_alike(reads, object, (expression, &Sought::All), |key, alike| {
                 let Key::Number(number) = expression.value(key) else { return Ok(true) };
+                by_row.widen_for(number)?;
                 alike.for_each(part.rows, |row| by_row.set(row as usize, number)).map(|()| true)
             })?;
             Ok(Numbers::new(by_row))
@@ -62,30 +65,47 @@ impl FilterPart {
 }
 
 impl ByRow {
+    /// Makes them wide enough for `number`.
+    #[inline]
+    fn widen_for(&mut self, number: i128) -> Result<()> {
+        #[cold]
+        fn widened<N: Copy, Wide: From<N>>(all: &[N]) -> Result<Vec<Wide>> {
+            heap::make_room(all.len() * size_of::<Wide>())?;
+            Ok(all.iter().copied().map_into().collect())
+        }
+        if let (Self::Short(all), Err(_)) = (&self, i32::try_from(number)) {
+            *self = Self::Long(widened(all)?);
+        }
+        if let (Self::Long(all), Err(_)) = (&self, i64::try_from(number)) {
+            *self = Self::Huge(widened(all)?);
+        }
+        Ok(())
+    }
+
+    /// They must be wide enough.
     #[inline]
     fn set(&mut self, row: usize, number: i128) {
         match self {
-            Self::Short(all) if let Ok(short) = number.try_into() => all[row] = short,
-            Self::Long(all) if let Ok(long) = number.try_into() => all[row] = long,
+            Self::Short(all) => all[row] = number as i32,
+            Self::Long(all) => all[row] = number as i64,
             Self::Huge(all) => all[row] = number,
-            _ => self.widen_and_set(row, number),
         }
-    }
-
-    #[cold]
-    fn widen_and_set(&mut self, row: usize, number: i128) {
-        match self {
-            Self::Short(all) => *self = Self::Long(all.iter().copied().map_into().collect()),
-            Self::Long(all) => *self = Self::Huge(all.iter().copied().map_into().collect()),
-            Self::Huge(_) => {}
-        }
-        self.set(row, number);
     }
 }
 
 impl Numbers {
     fn new(by_row: ByRow) -> Self {
         Self { by_row, by_word: Default::default(), float_sum_bytes: OnceLock::new() }
+    }
+
+    /// That of a `row` that is not null.
+    #[inline]
+    pub fn of_row(&self, row: u32) -> i128 {
+        match &self.by_row {
+            ByRow::Short(all) => all[row as usize].into(),
+            ByRow::Long(all) => all[row as usize].into(),
+            ByRow::Huge(all) => all[row as usize],
+        }
     }
 
     /// The most memory that a sum of some of them takes beside its own size, if they are floats.
@@ -257,6 +277,7 @@ mod tests {
             for fold in [Fold::Sum, Fold::SumOfFloats, Fold::Least, Fold::Greatest] {
                 let keys = if fold == Fold::SumOfFloats { &floats } else { &keys };
                 let mut by_row = ByRow::Short(vec![0; 1024]);
+                keys.iter().try_for_each(|key| by_row.widen_for(*key)).unwrap();
                 keys.iter().enumerate().for_each(|(row, key)| by_row.set(row, *key));
                 let numbers = Numbers::new(by_row);
                 for (place, word) in (0..).zip(keys.chunks(WORD_ROWS as usize)) {

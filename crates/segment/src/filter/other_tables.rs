@@ -8,11 +8,11 @@ use itertools::{Itertools, izip};
 use lakepin_blocks::{ITEM_STEPS, Result, Weight, go_on};
 
 use super::expression::Expression;
-use super::key::{Key, float_of_rank};
+use super::key::Key;
 use super::key_list::{KeyList, KeyUnion};
 use super::lookup::entry;
 use super::predicate::{Condition, Predicate, Quantifier};
-use super::totals::{Grouping, Measure, Total, Totals};
+use super::totals::{Grouping, Lookup, Measure, Total, Totals};
 use super::tuples::write_tuple;
 
 impl Condition {
@@ -77,20 +77,28 @@ pub struct JoinedValues {
     /// For each class and then each expression, where the `numbers` of its values start.
     starts: Vec<usize>,
     numbers: Vec<u32>,
-    /// The list of a [`Lookup`](super::Lookup), which gives each key its class.
+    /// The list of a [`Lookup`], which gives each key its class.
     pub classes: KeyList,
     bytes: usize,
 }
 
 impl ValuesByKey {
     /// Takes in groups whose first parts are the `key_parts` of a key. A further part is a value for it, of the
-    /// expression at this `place`.
-    pub fn add(&mut self, groups: &Totals, key_parts: usize, place: u32) {
+    /// expression at this `place`. It stops once it is told that it may not hold so many bytes.
+    pub fn add(
+        &mut self,
+        groups: &Totals,
+        (key_parts, place): (usize, u32),
+        mut covers: impl FnMut(usize) -> bool,
+    ) {
         const BYTES_A_KEY: usize = 256;
         const BYTES_A_VALUE: usize = 32;
         let mut tuple = Vec::new();
         self.values.insert(None);
         for (parts, _) in groups.in_any_order() {
+            if !covers(self.bytes) {
+                return;
+            }
             write_tuple(parts[..key_parts].iter().copied(), &mut tuple);
             let numbers = self.by_key.entry(tuple[..].into()).or_insert_with(|| {
                 self.bytes += BYTES_A_KEY + 3 * tuple.len();
@@ -104,9 +112,15 @@ impl ValuesByKey {
         }
     }
 
-    /// Its memory, also while it is finished.
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// The list of a [`Lookup`] that gives each key its value, if it has been given one expression of numbers.
+    pub fn into_numbers(self) -> Result<KeyList> {
+        let entries = self.by_key.into_iter().filter_map(|(tuple, numbers)| {
+            match self.values[numbers.last()?.1 as usize] {
+                Some(Key::Number(number)) => Some(entry(&tuple, number)),
+                _ => None,
+            }
+        });
+        KeyUnion::of_bytes(entries)
     }
 
     /// It has been given so many `expressions`.
@@ -117,7 +131,7 @@ impl ValuesByKey {
         for (tuple, mut numbers) in self.by_key.into_iter().sorted_unstable() {
             go_on(ITEM_STEPS)?;
             numbers.sort_unstable();
-            entries.push(entry(&tuple, classes.insert_full(numbers).0 as u32));
+            entries.push(entry(&tuple, classes.insert_full(numbers).0 as i128));
         }
         let (mut starts, mut numbers) = (vec![0], Vec::new());
         for (class, place) in classes.iter().cartesian_product(0..expressions as u32) {
@@ -148,19 +162,21 @@ impl JoinedValues {
     fn value(&self, number: u32) -> &Option<Key> {
         self.values.get_index(number as usize).unwrap_or(&None)
     }
+}
 
-    /// Its memory.
-    pub fn bytes(&self) -> usize {
+impl Weight for JoinedValues {
+    fn weight(&self) -> usize {
         self.bytes
     }
 }
 
 /// A grouping that has expressions of other tables. The searched table is grouped by their classes in their stead.
+/// Their numbers are measured in its rows, since each might be a class of its own.
 pub struct JoinedGrouping<'a> {
     whole: &'a Grouping,
     /// That of the searched table. It has yet to get one of its `lookups` for each of the `tables`.
     pub own: Grouping,
-    /// The other tables, each with its expressions.
+    /// The other tables, each with those of its expressions that make classes.
     pub tables: Vec<(usize, Vec<&'a Expression>)>,
 }
 
@@ -176,17 +192,33 @@ enum Origin<'a> {
 }
 
 impl<'a> JoinedGrouping<'a> {
-    /// `table_of` tells which other table has a field.
-    pub fn new(whole: &'a Grouping, table_of: impl Fn(i32) -> Option<usize>) -> Self {
+    /// `table_of` tells which other table has a field. `numbers` has a lookup for each of the [`Self::numbers_in`] the `whole`.
+    pub fn new(
+        whole: &'a Grouping,
+        table_of: impl Fn(i32) -> Option<usize>,
+        numbers: &HashMap<&Expression, Lookup>,
+    ) -> Self {
         let is_own = |it: &Expression| table_of(it.field).is_none();
         let mut own = Grouping::default();
         own.by.extend(whole.by.iter().filter(|it| is_own(it)).cloned());
-        own.measures
-            .extend(whole.measures.iter().filter(|it| it.expression().is_none_or(is_own)).cloned());
+        own.measures.extend(whole.measures.iter().filter_map(|measure| match measure {
+            Measure::Numbers(fold, of) if !is_own(of) => {
+                Some(Measure::LookedUp(*fold, numbers[of].clone()))
+            }
+            _ => measure.of_classes().is_none_or(is_own).then(|| measure.clone()),
+        }));
         own.measures.push(Measure::Count(Predicate(Condition::Constant(true))));
-        let joined = whole.expressions().unique().filter_map(|it| Some((table_of(it.field)?, it)));
+        let of_classes =
+            whole.by.iter().chain(whole.measures.iter().filter_map(Measure::of_classes));
+        let joined = of_classes.unique().filter_map(|it| Some((table_of(it.field)?, it)));
         let tables = joined.into_group_map().into_iter().sorted_by_key(|it| it.0).collect();
         Self { whole, own, tables }
+    }
+
+    /// The expressions whose numbers a `whole` grouping measures, each once.
+    pub fn numbers_in(whole: &Grouping) -> Vec<&Expression> {
+        let of_numbers = whole.measures.iter().filter(|it| matches!(it, Measure::Numbers(..)));
+        of_numbers.filter_map(Measure::expression).unique().collect()
     }
 
     /// The whole's groups, from the `own` ones and the `values` of each of the `tables`.
@@ -209,7 +241,7 @@ impl<'a> JoinedGrouping<'a> {
             expressions.map(|it| it.and_then(joined).unwrap_or_else(&mut own)).collect_vec()
         };
         let by = origins(&mut self.whole.by.iter().map(Some));
-        let measured = origins(&mut self.whole.measures.iter().map(Measure::expression));
+        let measured = origins(&mut self.whole.measures.iter().map(Measure::of_classes));
         let own_values = own.values().collect_vec();
         let value_of = |origin: &Origin<'_>, number: u32| match origin {
             Origin::Own(place) => own_values[*place][number as usize].clone(),
@@ -225,8 +257,12 @@ impl<'a> JoinedGrouping<'a> {
                 if let Origin::Own(place) = origin {
                     return totals[*place].clone();
                 }
-                let number = origin.numbers(parts, &own_values).last();
-                measure.of_equal_rows(number.and_then(|it| value_of(origin, *it)), rows)
+                let (number, mut total) =
+                    (origin.numbers(parts, &own_values).last(), measure.zero());
+                if let Some(value) = number.and_then(|it| value_of(origin, *it)) {
+                    total.add_equal_rows(value, rows);
+                }
+                total
             }));
             choices.clear();
             choices.extend(by.iter().map(|origin| origin.numbers(parts, &own_values)));
@@ -276,18 +312,8 @@ impl<'a> Origin<'a> {
 }
 
 impl Measure {
-    /// Its total of so many `rows`, all of which have this `value`.
-    fn of_equal_rows(&self, value: Option<Key>, rows: i128) -> Total {
-        let mut total = self.zero();
-        match (&mut total, value) {
-            (Total::Sum(sum), Some(Key::Number(number))) => *sum = number.checked_mul(rows),
-            (Total::SumOfFloats(sum), Some(Key::Number(rank))) => {
-                sum.add_times(float_of_rank(rank), rows);
-            }
-            (Total::Least(extreme) | Total::Greatest(extreme), value) => *extreme = value,
-            (Total::Distinct(values), Some(value)) => values.add(value),
-            _ => {}
-        }
-        total
+    /// The values that it reads, if those of another table are found by their classes.
+    fn of_classes(&self) -> Option<&Expression> {
+        self.expression().filter(|_| !matches!(self, Self::Numbers(..)))
     }
 }

@@ -159,17 +159,6 @@ impl FilterPart {
         &self,
         reads: &Reads,
         object: ObjectId,
-        visit: impl FnMut(Key<&[u8]>, &[u32]),
-    ) -> Result<()> {
-        self.for_each_key_of_bins(reads, object, |_| Ok(true), visit)
-    }
-
-    /// The same, but it may pass over the keys of a bin whose payload is not `wanted`.
-    pub(super) fn for_each_key_of_bins(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        wanted: impl Fn(&[u8]) -> Result<bool>,
         mut visit: impl FnMut(Key<&[u8]>, &[u32]),
     ) -> Result<()> {
         let payloads =
@@ -182,7 +171,7 @@ impl FilterPart {
         for (bin, payload) in self.bins.iter().zip(&payloads) {
             if bin.alone {
                 visit(bin.span.start.as_ref(), Posting::Encoded(payload))?;
-            } else if wanted(payload)? {
+            } else {
                 let entries = ParsedBin::parse(payload, self.rows)?;
                 entries.iter().try_for_each(|(key, posting)| visit(key, posting))?;
             }

@@ -80,6 +80,11 @@ impl FilterPart {
         self.key_count < LABEL_KEYS
     }
 
+    /// Whether its keys are bytes, and not numbers.
+    pub(super) fn has_texts(&self) -> bool {
+        self.bins.first().is_some_and(|bin| matches!(bin.span.start, Key::Bytes(_)))
+    }
+
     /// Where its bins lie, if no two rows have the same key.
     pub(crate) fn unique_bins(&self) -> Option<Range<u64>> {
         let range = self.bins.first()?.block.offset..self.bins.last()?.block.range().end;

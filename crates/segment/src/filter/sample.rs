@@ -4,10 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::izip;
-use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
+use lakepin_blocks::{ObjectId, Reads, Result, all, go_on, heap};
 use multiversion::multiversion;
 
+use super::alike::Sought;
 use super::by_row::{WORD_ROWS, Word, bits_of};
+use super::expression::Expression;
 use super::grouping::FilterColumns;
 use super::part::FilterPart;
 use super::values::KeyColumn;
@@ -53,10 +55,10 @@ impl FilterPart {
     fn digests_by_row(&self, reads: &Reads, object: ObjectId) -> Result<Arc<Vec<u64>>> {
         reads.memo((object, self), |reads, (object, part)| {
             let rows = part.rows.next_multiple_of(WORD_ROWS) as usize;
-            let mut digests = vec![KeyColumn::NULL_GROUP; rows];
-            part.for_each_key(reads, object, |key, rows| {
+            let mut digests = heap::filled(KeyColumn::NULL_GROUP, rows)?;
+            part.for_each_alike(reads, object, (&Expression::KEY, &Sought::All), |key, alike| {
                 let digest = key.digest();
-                rows.iter().for_each(|row| digests[*row as usize] = digest);
+                alike.for_each(part.rows, |row| digests[row as usize] = digest).map(|()| true)
             })?;
             Ok(digests)
         })

@@ -62,7 +62,13 @@ impl Indexed {
     }
 
     fn facets(&self, reads: &Reads, among: &RowSet) -> Result<Vec<(Option<Key>, u64)>> {
-        let facets = self.part.facets(reads, self.object, among, &Expression::column(1), None)?;
+        let facets = self.part.facets(
+            reads,
+            self.object,
+            among,
+            (&Expression::column(1), usize::MAX),
+            None,
+        )?;
         Ok(facets.into_iter().map(|(key, count)| (key, count.rows)).collect())
     }
 
@@ -313,7 +319,7 @@ fn functions_of_a_large_column_equal_a_scan() {
         }
         let expected = expected.into_iter().map(|((_, key), count)| (key, count)).collect_vec();
         let facets = |reads: &Reads| {
-            indexed.part.facets(reads, indexed.object, &among, &hour, Some(&groups))
+            indexed.part.facets(reads, indexed.object, &among, (&hour, usize::MAX), Some(&groups))
         };
         assert!(indexed.cold(facets) == (expected, 1), "over {hours} hours");
     }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use super::distinct::Distinct;
 use super::expression::Expression;
 use super::float_sum::FloatSum;
-use super::key::{Key, float_rank};
+use super::key::{Key, float_of_rank, float_rank};
 use super::key_list::NamedList;
 use super::numbered::Numbered;
 use super::predicate::Predicate;
@@ -28,8 +28,8 @@ pub struct Grouping {
     pub(super) measures: Vec<Measure>,
 }
 
-/// A part of a group's key that is looked up. It is null for a row whose key is not listed.
-#[derive(Debug, Clone, Hash, Serialize, Deserialize)]
+/// A number that is looked up for each row. It is null for a row whose key is not listed.
+#[derive(Debug, Clone, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Lookup {
     /// The columns of the key.
     pub fields: Arc<[i32]>,
@@ -53,6 +53,8 @@ pub enum Measure {
     },
     /// The values that are not null, each once.
     Distinct(Expression),
+    /// Of the numbers that another table has for the rows.
+    LookedUp(Fold, Lookup),
 }
 
 /// How the numbers of many rows become one.
@@ -141,6 +143,7 @@ impl Grouping {
     pub fn lists(&self) -> impl Iterator<Item = &NamedList> {
         let counted = self.measures.iter().flat_map(|measure| match measure {
             Measure::Count(predicate) => predicate.lists(),
+            Measure::LookedUp(_, lookup) => vec![&lookup.list],
             _ => Vec::new(),
         });
         counted.chain(self.lookups.iter().map(|lookup| &lookup.list))
@@ -169,18 +172,40 @@ impl Measure {
     /// Its total of no rows.
     pub fn zero(&self) -> Total {
         match self {
-            Self::Count(_) | Self::Numbers(Fold::Sum, _) => Total::Sum(Some(0)),
-            Self::Numbers(Fold::SumOfFloats, _) => Total::SumOfFloats(FloatSum::default()),
-            Self::Numbers(Fold::Least, _) | Self::Bytes { is_least: true, .. } => {
-                Total::Least(None)
-            }
-            Self::Numbers(Fold::Greatest, _) | Self::Bytes { .. } => Total::Greatest(None),
+            Self::Count(_) => Total::Sum(Some(0)),
+            Self::Numbers(fold, _) | Self::LookedUp(fold, _) => fold.zero(),
+            Self::Bytes { is_least: true, .. } => Total::Least(None),
+            Self::Bytes { .. } => Total::Greatest(None),
             Self::Distinct(_) => Total::Distinct(Box::default()),
         }
     }
 }
 
+impl Fold {
+    fn zero(self) -> Total {
+        match self {
+            Self::Sum => Total::Sum(Some(0)),
+            Self::SumOfFloats => Total::SumOfFloats(FloatSum::default()),
+            Self::Least => Total::Least(None),
+            Self::Greatest => Total::Greatest(None),
+        }
+    }
+}
+
 impl Total {
+    /// Adds so many `rows`, at least one, all of which have this `value`.
+    #[inline]
+    pub(super) fn add_equal_rows(&mut self, value: Key, rows: i128) {
+        match (&mut *self, value) {
+            (Self::Sum(_), Key::Number(number)) => *self += Self::Sum(number.checked_mul(rows)),
+            (Self::SumOfFloats(sum), Key::Number(rank)) => sum.add_times(float_of_rank(rank), rows),
+            (Self::Least(_), value) => *self += Self::Least(Some(value)),
+            (Self::Greatest(_), value) => *self += Self::Greatest(Some(value)),
+            (Self::Distinct(values), value) => values.add(value),
+            _ => {}
+        }
+    }
+
     /// The memory that it takes beside its own size.
     pub(super) fn varying_bytes(&self) -> usize {
         match self {

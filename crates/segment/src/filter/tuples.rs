@@ -2,43 +2,40 @@
 
 use foldhash::HashMap;
 use itertools::{Either, Itertools};
-use lakepin_blocks::{ITEM_STEPS, Result, all, go_on};
+use lakepin_blocks::{ITEM_STEPS, Result, all, go_on, heap};
 
+use super::alike::FEW_FROM_ONE_IN;
 use super::by_row::{ValueRuns, WORD_ROWS};
 use super::expression::Expression;
 use super::grouping::FilterColumns;
 use super::key::{Key, KeyRef};
 use super::key_list::{KeyList, KeyUnion};
-use crate::RowSet;
+use super::part::FilterPart;
+use super::ranges::KeyRanges;
+use crate::{RowBits, RowSet};
 
-/// So many tuples are sorted at a time.
-const SORTED_AT_ONCE: usize = 1 << 16;
+/// Tuples of so many bytes are sorted at a time.
+const SORTED_BYTES: usize = 1 << 20;
+/// What a tuple has in place of a part that is null.
+const NULL: u8 = u8::MAX;
 
 /// Each row's values in some columns. A column that the segment lacks is null.
 pub(super) struct RowValues(Vec<Option<std::sync::Arc<ValueRuns>>>);
 
-impl FilterColumns<'_> {
-    /// About the most memory that it takes to find the rows' values of `fields`.
-    pub fn bytes_for_tuples(self, fields: &[i32]) -> usize {
-        fields.iter().filter_map(|field| (self.part_of)(*field)).map(|it| it.bytes_for_runs()).sum()
-    }
-
+impl<'a> FilterColumns<'a> {
     /// Adds the tuple of `fields` of each row `among` some to `tuples`, for as long as those `may_grow`.
-    /// Takes one wave.
     pub fn select_tuples(
         self,
         (fields, among): (&[i32], &RowSet),
         tuples: &mut KeyUnion,
         may_grow: &mut dyn FnMut(&KeyUnion) -> bool,
     ) -> Result<()> {
-        let values = self.values_of(fields)?;
-        for rows in &among.iter().chunks(SORTED_AT_ONCE) {
-            go_on(SORTED_AT_ONCE)?;
-            if !may_grow(tuples) {
-                break;
-            }
+        let (values, mut rows) =
+            (self.values_of(fields, self.if_few(among))?, among.iter().peekable());
+        while rows.peek().is_some() && may_grow(tuples) {
+            go_on(SORTED_BYTES)?;
             let (mut bytes, mut ends) = (Vec::new(), vec![0]);
-            for row in rows {
+            while let Some(row) = rows.next_if(|_| bytes.len() < SORTED_BYTES) {
                 values.write(row, 0..fields.len(), &mut bytes);
                 ends.push(bytes.len());
             }
@@ -50,33 +47,20 @@ impl FilterColumns<'_> {
 
     /// Shows `visit` each row `among` some that has a value in all of `by` and a number in `order`, while it
     /// returns true. It gets the number of the row's group, the group's values at its first row, that
-    /// number of `order`, or 0 without one, and the row. Groups are numbered from 0 as they come. Takes two waves at most.
+    /// number of `order`, or 0 without one, and the row. Groups are numbered from 0 as they come.
     pub fn for_each_in_group(
         self,
         (by, order): (&[i32], Option<i32>),
         among: &RowSet,
         mut visit: impl FnMut((usize, Option<Vec<Key>>), i128, u32) -> bool,
     ) -> Result<()> {
-        let few = order
-            .and_then(self.part_of)
-            .map(|it| it.numbers_of_few(self.reads, self.object, among));
-        let values = self.values_of(by);
-        let few = few.transpose()?.flatten();
-        let of_order = self.values_of(order.filter(|_| few.is_none()).as_slice());
-        let (values, of_order) = (values?, of_order?);
-        let number_of =
-            |row| match order.map_or(Some(Key::Number(0)), |_| of_order.value(0, row))? {
-                Key::Number(number) => Some((row, number)),
-                Key::Bytes(_) => None,
-            };
-        let numbers = match few {
-            Some(few) => Either::Left(few.into_iter()),
-            None => Either::Right(among.iter().filter_map(number_of)),
-        };
+        let (numbers, values) =
+            (self.numbers_by_row(order, among), self.values_of(by, self.if_few(among)));
+        let (numbers, values) = (numbers?, values?);
         let (mut groups, mut ranks) = (HashMap::<Vec<u32>, usize>::default(), Vec::new());
         let (mut last_ranks, mut last_group) = (Vec::new(), 0);
-        go_on(among.len() as usize)?;
         for (row, value) in numbers {
+            go_on(by.len())?;
             ranks.clear();
             ranks.extend((0..by.len()).map(|column| values.rank(column, row)));
             if ranks.contains(&0) {
@@ -99,16 +83,51 @@ impl FilterColumns<'_> {
         Ok(())
     }
 
-    /// The rows whose tuple of `fields` is `listed`. Takes one wave.
+    /// The rows `among` some that have a number in `field`, ascending and with that. Without a field all have 0.
+    fn numbers_by_row(
+        self,
+        field: Option<i32>,
+        among: &RowSet,
+    ) -> Result<impl Iterator<Item = (u32, i128)>> {
+        let Self { reads, object, part_of, .. } = self;
+        let (mut few, mut all) = (Vec::new(), None);
+        if let Some((field, part)) =
+            field.zip(field.and_then(part_of)).filter(|it| !it.1.has_texts())
+        {
+            match part.numbers_of_few(reads, object, among)? {
+                Some(numbers) => few = numbers,
+                None => {
+                    let nulls = part.null_rows(reads, object);
+                    all =
+                        Some((part.numbers_of(reads, object, &Expression::column(field))?, nulls?));
+                }
+            }
+        }
+        let number_of = move |row| match &all {
+            Some((numbers, nulls)) => (!nulls.contains(row)).then(|| (row, numbers.of_row(row))),
+            None => field.is_none().then_some((row, 0)),
+        };
+        Ok(match few.is_empty() {
+            true => Either::Left(among.iter().filter_map(number_of)),
+            false => Either::Right(few.into_iter()),
+        })
+    }
+
+    /// The rows whose tuple of `fields` is `listed`.
     pub(super) fn rows_with_tuples(self, fields: &[i32], listed: &KeyList) -> Result<RowSet> {
-        let (values, mut found) = (self.values_of(fields)?, Vec::new());
+        let mut few = None;
+        if listed.count() <= (self.rows / FEW_FROM_ONE_IN) as usize {
+            let large = self.large_columns(fields)?.into_iter();
+            let rows = all(large.map(|column| self.rows_with_parts(fields, column, listed)))?;
+            few = rows.into_iter().reduce(|rows, more| rows.and(&more));
+        }
+        let (values, mut found) = (self.values_of(fields, few.as_ref())?, RowBits::new(self.rows));
+        let among = few.unwrap_or_else(|| RowSet::all(self.rows));
         let (mut tuple, mut last_tuple) = (Vec::new(), Vec::new());
         // The first column, such as an episode's, rules most rows out, and tells where the others' tuples lie.
         let (mut by_first, mut run) = (HashMap::default(), None);
-        for row in 0..self.rows {
-            if row.is_multiple_of(WORD_ROWS) {
-                go_on(ITEM_STEPS)?;
-            }
+        for row in among.iter() {
+            go_on(ITEM_STEPS / WORD_ROWS as usize)?;
             let rank = values.rank(0, row);
             if run.is_none_or(|(of_run, _)| of_run != rank) {
                 let start = by_first.entry(rank).or_insert_with(|| {
@@ -127,16 +146,56 @@ impl FilterColumns<'_> {
                 *seeker = *start;
             }
             let next = seeker.first_from(Key::Bytes(&tuple));
-            found.extend((next == Some(Key::Bytes(&tuple))).then_some(row));
+            if next == Some(Key::Bytes(&tuple)) {
+                found.insert(row);
+            }
             std::mem::swap(&mut tuple, &mut last_tuple);
         }
-        Ok(RowSet::from_sorted(found))
+        Ok(found.finish())
     }
 
-    pub(super) fn values_of(self, fields: &[i32]) -> Result<RowValues> {
+    /// The rows that have in one `column` of `fields` what any `listed` tuple has there.
+    fn rows_with_parts(
+        self,
+        fields: &[i32],
+        (column, part): (usize, &FilterPart),
+        listed: &KeyList,
+    ) -> Result<RowSet> {
+        let has_texts =
+            fields.iter().map(|it| (self.part_of)(*it).is_some_and(FilterPart::has_texts));
+        let (has_texts, mut keys, mut has_null) = (has_texts.collect_vec(), Vec::new(), false);
+        for tuple in listed.iter() {
+            go_on(tuple.bytes().len())?;
+            match read_part(tuple.bytes(), &has_texts[..=column]) {
+                Some(Some(key)) => keys.push(key),
+                Some(None) => has_null = true,
+                None => {}
+            }
+        }
+        let keys = keys.into_iter().sorted_unstable().dedup().map(KeyRef::owned);
+        heap::make_room(2 * listed.bytes())?;
+        let keys = KeyRanges::new(keys.map(|key| (key.clone(), Some(key.successor()))));
+        let (nulls, keys) =
+            (has_null.then(|| part.null_rows(self.reads, self.object)), keys.as_set());
+        let rows = part.gather(self.reads, self.object, keys, &part.stretches(keys))?;
+        Ok(rows.or(&nulls.transpose()?.unwrap_or_default()))
+    }
+
+    /// Those of `fields` whose values are not small, with their places.
+    pub(super) fn large_columns(self, fields: &[i32]) -> Result<Vec<(usize, &'a FilterPart)>> {
+        let large = fields.iter().enumerate().filter_map(|(column, &field)| {
+            let part = (self.part_of)(field)?;
+            let small = part.small_runs(self.reads, self.object, &Expression::column(field));
+            small.map(|it| it.is_none().then_some((column, part))).transpose()
+        });
+        all(large)
+    }
+
+    /// Those of all rows, or at least of a `few`.
+    pub(super) fn values_of(self, fields: &[i32], few: Option<&RowSet>) -> Result<RowValues> {
         let runs = |field: &i32| {
             let (part, column) = ((self.part_of)(*field), Expression::column(*field));
-            part.map(|part| part.runs_of(self.reads, self.object, &column)).transpose()
+            part.map(|part| part.runs_of(self.reads, self.object, &column, few)).transpose()
         };
         all(fields.iter().map(runs)).map(RowValues)
     }
@@ -171,8 +230,7 @@ pub fn write_tuple<'a>(values: impl IntoIterator<Item = &'a Option<Key>>, tuple:
 }
 
 /// No part is the start of another, so tuples are equal only if all their parts are.
-fn write_part(value: Option<KeyRef<'_>>, tuple: &mut Vec<u8>) {
-    const NULL: u8 = u8::MAX;
+pub(super) fn write_part(value: Option<KeyRef<'_>>, tuple: &mut Vec<u8>) {
     let number = match value {
         None => return tuple.push(NULL),
         Some(Key::Number(number)) => (number << 1 ^ number >> 127) as u128,
@@ -182,6 +240,29 @@ fn write_part(value: Option<KeyRef<'_>>, tuple: &mut Vec<u8>) {
     tuple.push(width as u8);
     tuple.extend(&number.to_le_bytes()[..width]);
     tuple.extend(value.map(KeyRef::bytes).unwrap_or_default());
+}
+
+/// The part of a `tuple` for the last of some columns, of which these `have_texts`. If its parts are of
+/// other kinds, no row has that tuple, and this may give anything.
+pub(super) fn read_part<'a>(
+    mut tuple: &'a [u8],
+    have_texts: &[bool],
+) -> Option<Option<KeyRef<'a>>> {
+    let mut part = None;
+    for &is_text in have_texts {
+        let (width, mut digits) = (*tuple.split_off_first()?, [0; size_of::<u128>()]);
+        if width == NULL {
+            part = None;
+            continue;
+        }
+        digits.get_mut(..width.into())?.copy_from_slice(tuple.split_off(..usize::from(width))?);
+        let number = u128::from_le_bytes(digits);
+        part = Some(match is_text {
+            true => Key::Bytes(tuple.split_off(..usize::try_from(number).ok()?)?),
+            false => Key::Number((number >> 1) as i128 ^ -((number & 1) as i128)),
+        });
+    }
+    Some(part)
 }
 
 #[cfg(test)]

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use itertools::{Either, Itertools};
-use lakepin_blocks::{Error, ObjectId, Reads, Result, Weight, all};
+use lakepin_blocks::{Error, ObjectId, Reads, Result, Weight, all, heap};
 
+use super::alike::FEW_FROM_ONE_IN;
 use super::bin::{ParsedBin, Posting, holds_any};
 use super::key::{Key, KeyRef};
 use super::part::{Bin, FilterPart};
@@ -12,8 +13,7 @@ use crate::{RowBits, RowSet};
 
 /// How many bins a walk in order tries before it turns to the slices.
 const FIRST_BINS: usize = 2;
-/// Rows or keys are few if they are no more than one for so many of a segment's rows. The same for its bins.
-const FEW_FROM_ONE_IN: u32 = 16;
+/// Bins are few if they are no more than one in so many.
 const FEW_BINS_FROM_ONE_IN: usize = 4;
 
 /// The rows that have one key, or that are null.
@@ -173,23 +173,22 @@ impl FilterPart {
     /// Each row's group. Takes one wave, and is kept in memory.
     pub fn column(&self, reads: &Reads, object: ObjectId) -> Result<Arc<KeyColumn>> {
         reads.memo((object, self), |reads, (object, part)| {
-            let payloads =
-                all(part.bins.iter().map(|bin| part.inlined.bytes(reads, object, bin.block)))?;
             let (mut groups, mut ranks) =
-                (vec![KeyColumn::NULL_GROUP], vec![0; part.rows as usize]);
+                (vec![KeyColumn::NULL_GROUP], heap::filled(0, part.rows as usize)?);
+            heap::reserve(&mut groups, part.key_count.min(part.rows) as usize)?;
             let mut add = |key: KeyRef<'_>, posting: Posting<'_>| {
                 let rank = groups.len() as u32;
                 groups.push(key.digest());
                 posting.for_each(part.rows, |row| ranks[row as usize] = rank)
             };
-            for (bin, payload) in part.bins.iter().zip(&payloads) {
+            all(part.bins.iter().map(|bin| {
+                let payload = part.inlined.bytes(reads, object, bin.block)?;
                 if bin.alone {
-                    add(bin.span.start.as_ref(), Posting::Encoded(payload))?;
-                    continue;
+                    return add(bin.span.start.as_ref(), Posting::Encoded(&payload));
                 }
-                let entries = ParsedBin::parse(payload, part.rows)?;
-                entries.iter().try_for_each(|(key, posting)| add(key, posting))?;
-            }
+                let entries = ParsedBin::parse(&payload, part.rows)?;
+                entries.iter().try_for_each(|(key, posting)| add(key, posting))
+            }))?;
             let narrow = ranks.iter().map(|&rank| u16::try_from(rank)).try_collect();
             Ok(KeyColumn { groups, ranks: narrow.map_or(Either::Right(ranks), Either::Left) })
         })

@@ -109,7 +109,8 @@ impl Table {
         let (expression, kind) =
             lakepin_sql::expression(sql, &self.schema, &indexed, &now).unwrap();
         let (part, all) = (&self.parts[&expression.field()], RowSet::all(self.rows));
-        let facets = part.facets(&self.reads, self.object, &all, &expression, None).unwrap();
+        let facets =
+            part.facets(&self.reads, self.object, &all, (&expression, usize::MAX), None).unwrap();
         let json = |key: Option<Key>| key.map(|key| key.to_json(&kind)).unwrap_or_default();
         facets.into_iter().map(|(key, count)| (json(key), count.rows)).collect()
     }

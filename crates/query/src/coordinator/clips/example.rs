@@ -216,10 +216,9 @@ impl ExampleClips<'_> {
         lot: &[Group],
         best: &mut BestClips,
     ) -> Result<bool> {
-        let list = |matching, groups: Vec<&Group>| {
-            let near = groups.iter().map(|group| (Group::clone(group), ANYWHERE.to_vec()));
-            let matching = self.lister.in_groups(matching, groups.iter().copied());
-            self.lister.list(matching, Some(near.collect()), CLIP_ROWS)
+        let list = async |matching, groups: Vec<&Group>| {
+            let near = groups.iter().map(|group| (*group, ANYWHERE.to_vec()));
+            self.lister.list(matching, Some(near.collect()), CLIP_ROWS).await
         };
         let groups = lot.iter().sorted_unstable().collect_vec();
         let firsts = match self.firsts() {

@@ -1,14 +1,15 @@
 //! Lists rows by their groups, and finds where they lie in the table.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{from_bytes, go_on};
 use lakepin_segment::Address;
-use lakepin_segment::filter::Predicate;
 use lakepin_segment::filter::bound::Condition;
+use lakepin_segment::filter::{Key, Predicate};
 use serde::de::DeserializeOwned;
 
 use crate::admission::{Reservation, Use};
@@ -21,17 +22,22 @@ use crate::coordinator::tallies::TallyCollector;
 use crate::failure::Result;
 use crate::limits::CLIP_ROWS;
 use crate::protocol::clips::{
-    BYTES_A_LISTED_ROW, ClipTask, Group, GroupRanges, GroupSearch, ListedRow, ListedRows,
-    RowsByFile, bytes_of_group,
+    BYTES_A_LISTED_ROW, ClipTask, Group, GroupSearch, ListedRow, ListedRows, RowsByFile,
+    bytes_of_group,
 };
 use crate::protocol::{Counting, Matching, RowId, SegmentTask, Tally};
 
 /// So many rows take about a millisecond to sort.
 const LIGHT_ROWS: usize = 1 << 15;
+/// A call names a group three times, and is held as it is, as a copy, and encoded with room to grow.
+const NAME_COPIES: usize = 12;
 const ADDRESSES_AT_ONCE: usize = 1 << 16;
 
 /// Rows by group, each by ascending `order`.
 pub type Listed = BTreeMap<Group, Vec<ListedRow>>;
+
+/// A group, with ascending and disjoint ranges of `order`.
+type Near<'a> = (&'a Group, Vec<RangeInclusive<i128>>);
 
 /// Asks the segments about the groups of one query.
 #[derive(Clone, Copy)]
@@ -48,11 +54,20 @@ impl GroupLister<'_> {
     /// The `matching` rows, if they lie `near`. Absent if they are more than the `most`.
     pub(super) async fn list(
         self,
-        matching: Matching,
-        near: Option<Vec<GroupRanges>>,
+        mut matching: Matching,
+        near: Option<Vec<Near<'_>>>,
         most: usize,
     ) -> Result<Option<(Listed, Reservation)>> {
         let (by, order) = (self.clips.by.clone(), Some(self.clips.order));
+        let mut memory = self.dispatch.node.admission.allowance(Use::Clips);
+        if let Some(near) = &near
+            && memory.covers(NAME_COPIES * near.iter().map(|it| text_bytes(it.0)).sum::<usize>())
+        {
+            matching = self.in_groups(matching, near.iter().map(|it| it.0));
+        }
+        let _memory = memory.finish()?;
+        let near =
+            near.map(|near| near.into_iter().map(|(group, it)| (group.clone(), it)).collect());
         self.list_by(matching, GroupSearch { by, order, near, most }).await
     }
 
@@ -78,7 +93,7 @@ impl GroupLister<'_> {
     }
 
     /// Those `matching` rows that may be in one of some `groups`.
-    pub(super) fn in_groups<'a>(
+    fn in_groups<'a>(
         self,
         matching: Matching,
         groups: impl Iterator<Item = &'a Group> + Clone,
@@ -176,6 +191,11 @@ impl Addresses {
         }
         Ok(())
     }
+}
+
+/// The length of a `group`'s texts.
+pub(super) fn text_bytes(group: &Group) -> usize {
+    group.iter().map(Key::text_len).sum()
 }
 
 /// Only these ascending `rows`.

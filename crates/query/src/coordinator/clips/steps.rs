@@ -11,7 +11,7 @@ use lakepin_blocks::{from_bytes, to_bytes};
 use lakepin_segment::filter::bound::{Condition, KeyRanges};
 use lakepin_segment::filter::{Key, ValueReach};
 
-use super::groups::{Addresses, GroupLister, narrowed, too_large};
+use super::groups::{Addresses, GroupLister, narrowed, text_bytes, too_large};
 use super::page::{ClipPage, FoundClip, page_of};
 use crate::admission::Use;
 use crate::coordinator::cursor::PagingProgress;
@@ -27,6 +27,8 @@ use crate::protocol::{Matching, Place, RowId, SortKey};
 
 /// A lot has about so many rows of the rarest step.
 const LOT_ROWS: usize = 1 << 15;
+/// A group's long texts count as a row for so many bytes.
+const BYTES_A_ROW: usize = 256;
 
 /// Finds the clips of one query.
 #[derive(Clone, Copy)]
@@ -67,7 +69,8 @@ impl StepClips<'_> {
             .ok_or_else(too_common)?;
         let is_ahead = |group: &Group| after.as_ref().is_none_or(|after| group > after);
         let rare = rare.iter().filter(|(group, _)| self.counts || is_ahead(group));
-        let mut unread = lots(rare, LOT_ROWS, |(_, rows)| rows.len());
+        let mut unread =
+            lots(rare, LOT_ROWS, |(group, rows)| rows.len() + text_bytes(group) / BYTES_A_ROW);
         unread.reverse();
         let (mut page, mut count, limit) = (Vec::new(), 0, self.plan.limit);
         let (mut page_memory, mut page_bytes) =
@@ -127,11 +130,9 @@ impl StepClips<'_> {
             if step == rarest {
                 return Ok(Some(None));
             }
-            let matching = self.lister.in_groups(matching.clone(), lot.iter().map(|it| it.0));
-            let near = lot.iter().map(|(group, rows)| {
-                (Group::clone(group), ranges_near(rows, within, step < rarest))
-            });
-            let listed = self.lister.list(matching, Some(near.collect()), CLIP_ROWS).await;
+            let near =
+                lot.iter().map(|(group, rows)| (*group, ranges_near(rows, within, step < rarest)));
+            let listed = self.lister.list(matching.clone(), Some(near.collect()), CLIP_ROWS).await;
             listed.map(|listed| listed.map(Some))
         });
         let listed = try_join_all(listed.collect_vec()).await?;

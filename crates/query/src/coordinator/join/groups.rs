@@ -1,19 +1,20 @@
 //! Groups and measures the matching rows by joined columns.
 
+use std::any::TypeId;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use foldhash::HashMap;
 use iceberg::spec::Type;
 use itertools::Itertools;
-use lakepin_blocks::{Cache, ObjectId, from_bytes};
+use lakepin_blocks::{Cache, ObjectId, Weight, from_bytes};
 use lakepin_segment::filter::bound::Condition;
 use lakepin_segment::filter::{
-    Expression, Grouping, JoinedGrouping, JoinedValues, KeyList, Lookup, NamedList, Totals,
-    ValuesByKey, column_type,
+    Expression, Grouping, JoinedGrouping, KeyList, Lookup, NamedList, Totals, ValuesByKey,
+    column_type,
 };
 
 use super::{Joined, Joins};
-use crate::admission::{Allowance, Reservation, Use};
+use crate::admission::{Reservation, Use};
 use crate::api::ErrorCode;
 use crate::coordinator::aside::Aside;
 use crate::coordinator::dispatch::Dispatch;
@@ -22,6 +23,7 @@ use crate::coordinator::source::Source;
 use crate::coordinator::tallies::TallyCollector;
 use crate::coordinator::wide_schema::{WideSchema, own_id};
 use crate::failure::Result;
+use crate::key_lists::HeldList;
 use crate::limits::{AGGREGATE_GROUPS, GROUP_BY, JOINED_GROUPS};
 use crate::protocol::{Counting, Matching, Tally};
 
@@ -39,7 +41,18 @@ impl Joins {
         matching: Matching,
         grouping: &Grouping,
     ) -> Result<(Totals, Vec<Reservation>)> {
-        let mut joined = JoinedGrouping::new(grouping, WideSchema::table_of);
+        let (dispatch, node) = (tallies.dispatch, tallies.dispatch.node);
+        let (mut numbers, mut _lists) = (HashMap::default(), Vec::new());
+        for of in JoinedGrouping::numbers_in(grouping) {
+            let Some(at) = WideSchema::table_of(of.field()) else { continue };
+            let table = &self.tables[at];
+            let (list, _memory) =
+                table.values_of(&[of], dispatch, ValuesByKey::into_numbers).await?;
+            let (lookup, held) = table.lookup(&list, dispatch).await?;
+            numbers.insert(of, lookup);
+            _lists.push(held);
+        }
+        let mut joined = JoinedGrouping::new(grouping, WideSchema::table_of, &numbers);
         if joined.own.by.len() + joined.tables.len() > MOST_PARTS {
             let cause = format!(
                 "with one for each joined table in place of that table's columns, also those in \
@@ -47,18 +60,15 @@ impl Joins {
             );
             return Err(bad("group_by", cause).into());
         }
-        let (dispatch, node) = (tallies.dispatch, tallies.dispatch.node);
-        let values = joined.tables.iter().map(|(at, it)| self.tables[*at].values_of(it, dispatch));
-        let values = try_join_all(values.collect_vec()).await?;
-        let mut _lists = Vec::new();
-        for ((at, _), (values, _)) in joined.tables.iter().zip(&values) {
-            let publish = || node.key_lists.publish(KeyList(values.classes.0.clone()));
-            let (name, held) = node.compute(values.classes.bytes() <= BRIEF_BYTES, publish).await?;
-            let fields = self.tables[*at].own_key[..].into();
-            joined
-                .own
-                .lookups
-                .push(Lookup { fields, list: NamedList::new(name, held.keys.clone()) });
+        // One table at a time, since its values take several times as much while they are found.
+        let mut values = Vec::new();
+        for (at, expressions) in &joined.tables {
+            let (table, finish) =
+                (&self.tables[*at], |it: ValuesByKey| it.finish(expressions.len()));
+            let found = table.values_of(expressions, dispatch, finish).await?;
+            let (lookup, held) = table.lookup(&found.0.classes, dispatch).await?;
+            joined.own.lookups.push(lookup);
+            values.push(found);
             _lists.push(held);
         }
         let (own, _own_memory) = totals_by_keys(tallies, matching, joined.own.clone()).await?;
@@ -77,25 +87,39 @@ impl Joins {
 }
 
 impl Joined {
-    /// What some `expressions` of the wider schema are for each key. It is kept for as long as the table has these rows.
-    async fn values_of(
+    /// Offers the nodes a `list` that has a number for each key.
+    async fn lookup(
+        &self,
+        list: &KeyList,
+        asking: &Dispatch<'_>,
+    ) -> Result<(Lookup, Arc<HeldList>)> {
+        let publish = || asking.node.key_lists.publish(KeyList(list.0.clone()));
+        let (name, held) = asking.node.compute(list.bytes() <= BRIEF_BYTES, publish).await?;
+        let (fields, list) = (self.own_key[..].into(), NamedList::new(name, held.keys.clone()));
+        Ok((Lookup { fields, list }, held))
+    }
+
+    /// What some `expressions` of the wider schema are for each key, in the form that `finish` gives.
+    /// It is kept for as long as the table has these rows.
+    async fn values_of<T: Weight>(
         &self,
         expressions: &[&Expression],
         asking: &Dispatch<'_>,
-    ) -> Result<(Arc<JoinedValues>, Vec<Reservation>)> {
+        finish: impl FnOnce(ValuesByKey) -> lakepin_blocks::Result<T>,
+    ) -> Result<(Arc<T>, Vec<Reservation>)> {
         let (node, mut source) = (asking.node, self.source.clone());
         let own = |it: &&Expression| Expression { field: own_id(it.field()), ..(*it).clone() };
         let expressions = expressions.iter().map(own).collect_vec();
         let rows = source.view.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
         let question = (&source.table.name, rows, source.is_empty, &self.key, &expressions);
-        let key = (ObjectId::derived(("joined values", question)), 0);
-        let values = match node.cache.value(key).and_then(|it| it.downcast::<JoinedValues>().ok()) {
+        let key = (ObjectId::derived((TypeId::of::<T>(), question)), 0);
+        let values = match node.cache.value(key).and_then(|it| it.downcast::<T>().ok()) {
             Some(kept) => kept,
             None => loop {
                 match Box::pin(self.find_values(&source, &expressions, asking)).await {
-                    Ok(values) => {
-                        let values = Arc::new(values);
-                        node.cache.keep_value(key, values.clone(), values.bytes());
+                    Ok((values, _memory)) => {
+                        let values = Arc::new(node.compute(false, || finish(values)).await?);
+                        node.cache.keep_value(key, values.clone(), values.weight());
                         break values;
                     }
                     Err(failure) => {
@@ -105,7 +129,7 @@ impl Joined {
             },
         };
         let mut memory = node.admission.allowance(Use::Counts);
-        memory.covers(values.bytes());
+        memory.covers(values.weight());
         Ok((values, memory.finish()?))
     }
 
@@ -114,10 +138,10 @@ impl Joined {
         source: &Source,
         expressions: &[Expression],
         asking: &Dispatch<'_>,
-    ) -> Result<JoinedValues> {
+    ) -> Result<(ValuesByKey, Vec<Reservation>)> {
         let (node, mut values) = (asking.node, ValuesByKey::default());
         if source.is_empty {
-            return Ok(values.finish(expressions.len())?);
+            return Ok((values, Vec::new()));
         }
         let time = tokio::time::Instant::now()..asking.deadline;
         let aside = Aside::new(node, &source.view, time);
@@ -135,14 +159,15 @@ impl Joined {
                 .extend(self.key.iter().copied().map(Expression::column).chain(value.cloned()));
             let matching = self.rows_where(Condition::Constant(true));
             let (groups, _memory) = totals_by_keys(tallies, matching, grouping).await?;
-            node.compute(false, || values.add(&groups, self.key.len(), place)).await;
-            if !memory.covers(values.bytes()) {
+            let covers = |bytes| memory.covers_growing(bytes);
+            node.compute(false, || values.add(&groups, (self.key.len(), place), covers)).await;
+            if !memory.covers(0) {
                 break;
             }
         }
-        let _memory = memory.finish()?;
+        let memory = memory.finish()?;
         asking.absorb(aside.dispatch.finish().0);
-        Ok(node.compute(false, || values.finish(expressions.len())).await?)
+        Ok((values, memory))
     }
 }
 
@@ -155,7 +180,8 @@ async fn totals_by_keys(
     let node = tallies.dispatch.node;
     let counting = Counting { grouping: Some(grouping), is_by_keys: true, ..Counting::default() };
     let shares = Box::pin(tallies.shares(matching, counting)).await?;
-    let add_up = |memory: &mut Allowance| {
+    let mut memory = node.admission.allowance(Use::Counts);
+    let add_up = || {
         let (mut sum, encoded_bytes) =
             (Totals::default(), shares.iter().map(|it| it.bytes()).sum::<usize>());
         for share in &shares {
@@ -169,8 +195,7 @@ async fn totals_by_keys(
         }
         Result::Ok(sum)
     };
-    let mut memory = node.admission.allowance(Use::Counts);
-    let sum = node.compute(false, || add_up(&mut memory)).await?;
+    let sum = node.compute(false, add_up).await?;
     if sum.count() > JOINED_GROUPS {
         let cause = format!(
             "to count by joined columns, their table is grouped by its key and the matching rows by their \
@@ -178,5 +203,6 @@ async fn totals_by_keys(
         );
         return Err(ErrorCode::TooLarge.because(cause).into());
     }
+    memory.keep_only(sum.bytes());
     Ok((sum, memory.finish()?))
 }

@@ -54,8 +54,16 @@ impl Quota {
             let (matching, task) =
                 (Matching { among, ..Matching::default() }, MineTask::Values { field: self.field });
             let (places, mut bytes) = (lot.iter().copied().collect::<HashMap<RowId, usize>>(), 0);
-            for (key, rows) in steps.ask::<RowsOfKey>("per", None, matching, task).await? {
-                let key_bytes = BYTES_A_VALUE + key.text_len();
+            // The values are not held while it waits for their memory.
+            let ask = || async {
+                let values =
+                    steps.ask::<RowsOfKey>("per", None, matching.clone(), task.clone()).await?;
+                let bytes = values.iter().map(|(key, _)| bytes_of(key)).sum();
+                Ok((values, steps.query.dispatch.node.admission.reserve(Use::Mined, bytes)?))
+            };
+            let (values, memory) = steps.patiently(ask).await?;
+            for (key, rows) in values {
+                let key_bytes = bytes_of(&key);
                 let entry = self.values.entry(Some(key));
                 rows.iter()
                     .filter_map(|row| places.get(row))
@@ -65,10 +73,8 @@ impl Quota {
                     Usage::default()
                 });
             }
-            let admission = &steps.query.dispatch.node.admission;
-            self.memory.push(
-                steps.patiently(|| async { Ok(admission.reserve(Use::Mined, bytes)?) }).await?,
-            );
+            let share = bytes as f64 / memory.bytes().max(1) as f64;
+            self.memory.push(memory.keep_share(share));
         }
         Ok(numbers)
     }
@@ -113,6 +119,10 @@ impl Quota {
             ..matching
         }
     }
+}
+
+fn bytes_of(value: &Key) -> usize {
+    BYTES_A_VALUE + value.text_len()
 }
 
 /// The refusal of a ranking that has passed over too many rows, and has only so many `hits`.
