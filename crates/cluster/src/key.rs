@@ -5,7 +5,7 @@ pub const TAG_BYTES: usize = blake3::OUT_LEN;
 
 /// Names the form of everything that nodes send each other, and changes whenever that does. It enters
 /// every key between nodes, so nodes that differ in it cannot decrypt each other, let alone misread.
-const PROTOCOL: &[u8] = b"lakepin-peer/9";
+const PROTOCOL: &[u8] = b"lakepin-peer/10";
 
 /// Makes tags that only holders of the secret can.
 #[derive(Clone, Copy)]
