@@ -81,9 +81,10 @@ impl From<PagesError> for Error {
             PagesError::Mistyped { ref file, field: Some(field), .. } => {
                 Self::Mistyped(Misfit { file: file.clone(), field, message: error.to_string() })
             }
-            PagesError::Corrupt { .. } | PagesError::Mistyped { .. } | PagesError::Invalid(_) => {
-                Self::Refused(error.to_string())
-            }
+            PagesError::Corrupt { .. }
+            | PagesError::Unsupported { .. }
+            | PagesError::Mistyped { .. }
+            | PagesError::Invalid(_) => Self::Refused(error.to_string()),
             PagesError::NotFound { .. } => Self::Missing(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }

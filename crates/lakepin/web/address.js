@@ -102,7 +102,9 @@ function usualColumns(table) {
     /^list<(float|double)>$/.test(type) || table.index.vector.some(({ column }) => column === name);
   const isShown = (column) =>
     /\bbinary\b/.test(column.type) ? PICTURE_NAME.test(column.name) : !isVector(column);
-  return table.schema.filter(isShown).map(({ name }) => name);
+  // A shredded variant cannot be read, and would leave the page without any row.
+  const hasVariant = ({ type }) => /\bvariant\b(?!:)/.test(type);
+  return table.schema.filter((it) => isShown(it) && !hasVariant(it)).map(({ name }) => name);
 }
 
 function usualFacets(table) {

@@ -36,6 +36,14 @@ pub enum Error {
         /// What was wrong.
         cause: String,
     },
+    /// The file may well be sound, but is written in a way that this crate does not read.
+    #[error("lakepin cannot read data file {file}: {cause}")]
+    Unsupported {
+        /// The file's location.
+        file: Arc<str>,
+        /// That way, and what the user can do.
+        cause: String,
+    },
     /// A column holds values that the table's type for it cannot stand for. Others can be read.
     #[error("data file {file} does not fit the table's schema: {cause}")]
     Mistyped {
@@ -58,6 +66,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Debug, Clone)]
 pub(crate) enum Fault {
     Malformed(String),
+    Unsupported(String),
     Mistyped(String, Option<i32>),
     Read(Error),
 }
@@ -88,6 +97,7 @@ impl Fault {
     pub fn in_file(self, file: &Arc<str>) -> Error {
         match self {
             Self::Malformed(cause) => Error::Corrupt { file: file.clone(), cause },
+            Self::Unsupported(cause) => Error::Unsupported { file: file.clone(), cause },
             Self::Mistyped(cause, field) => Error::Mistyped { file: file.clone(), field, cause },
             Self::Read(error) => error,
         }

@@ -37,7 +37,7 @@ pub enum Failure {
     #[error("the node cannot read the table's store")]
     NoStore,
     /// A data file is damaged, so only a newer snapshot or another node's copy can answer.
-    #[error("{0}. Restore the file, or remove it from the table")]
+    #[error("{0}. Restore the file, or rewrite it if another engine can read it")]
     Corrupt(String),
     /// A light query has turned out to be costly, and has to start again in the heavy lane.
     #[error("the query is too costly for the light lane")]
@@ -133,6 +133,9 @@ impl From<lakepin_pages::Error> for Failure {
             lakepin_pages::Error::NotFound { .. } => Self::Vanished(error.to_string()),
             lakepin_pages::Error::Corrupt { .. } => Self::Corrupt(error.to_string()),
             lakepin_pages::Error::Archived { .. } => ErrorCode::ArchivedFile.because(error).into(),
+            lakepin_pages::Error::Unsupported { .. } => {
+                ErrorCode::TypeMismatch.because(error).into()
+            }
             lakepin_pages::Error::Mistyped { .. } => ErrorCode::TypeMismatch
                 .because(format!("{error}. Rewrite the file, or leave the column out of `select`"))
                 .into(),

@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
+from .errors import BadRequest
+
 if TYPE_CHECKING:
     from pyiceberg.catalog import Catalog
     from pyiceberg.manifest import DataFile
@@ -26,6 +28,10 @@ def create(
     from pyiceberg.exceptions import TableAlreadyExistsError
     from pyiceberg.io.pyarrow import schema_to_pyarrow
 
+    for field in filter(_holds_variant, rows.schema):
+        raise BadRequest(
+            f"`{field.name}` holds variants, which PyIceberg cannot write: leave it out of `select`"
+        )
     catalog = catalog or load_catalog()
     if catalog.table_exists(name):
         raise TableAlreadyExistsError(f"{name} exists already, and was left as it is")
@@ -53,6 +59,14 @@ def create(
             snapshot.append_data_file(_data_file(table, location))
     creation.commit_transaction()
     return catalog.load_table(name)
+
+
+def _holds_variant(field: pa.Field) -> bool:
+    """PyIceberg would take one for a struct of two binary fields."""
+    kind, noted = field.type, (field.metadata or {}).get(b"ARROW:extension:name", b"")
+    if getattr(kind, "extension_name", noted.decode()) == "arrow.parquet.variant":
+        return True
+    return any(_holds_variant(kind.field(place)) for place in range(kind.num_fields))
 
 
 def _cast(rows: pa.Table, schema: pa.Schema) -> pa.Table:

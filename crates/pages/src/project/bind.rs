@@ -7,7 +7,7 @@ use iceberg::spec::{NestedField, NestedFieldRef, Type};
 use super::ProjectedFields;
 use super::constant::literal_array;
 use super::target::TargetField;
-use crate::error::{Fault, Parsed, ensure};
+use crate::error::{Fault, Parsed};
 use crate::format::{FileSchema, Leaf, NodeShape, SchemaNode};
 
 /// How to make a projection's columns from the leaves of files with one schema.
@@ -51,10 +51,10 @@ pub enum FieldContents {
 
 impl ProjectionPlan {
     pub(super) fn new(wanted: &ProjectedFields, schema: &FileSchema) -> Parsed<Self> {
-        ensure!(
-            wanted.mapped_names.is_some() || schema.fields.iter().any(|node| node.id.is_some()),
-            "it has no field ids, and the table has no schema.name-mapping.default"
-        );
+        if wanted.mapped_names.is_none() && schema.fields.iter().all(|node| node.id.is_none()) {
+            let cause = "it has no field ids, so set the table's schema.name-mapping.default";
+            return Err(Fault::Unsupported(cause.to_owned()));
+        }
         let mut binder = Binder { wanted, schema, leaves: Vec::new() };
         let mut columns = Vec::new();
         for (target, column) in wanted.targets.iter().zip(wanted.schema.fields()) {
@@ -177,7 +177,12 @@ impl<'a> Binder<'a> {
                 FieldContents::Struct(self.children(nodes, wanted.fields(), arrow)?)
             }
             (NodeShape::Struct(nodes), Type::Variant(_), DataType::Struct(arrow)) => {
-                ensure!(nodes.len() == 2, "column {} is a shredded variant", node.name);
+                if nodes.iter().any(|node| &*node.name == "typed_value") {
+                    return Err(Fault::Unsupported(format!(
+                        "column {} is a shredded variant, so leave it out of `select`",
+                        node.name
+                    )));
+                }
                 let parts = arrow.iter().map(|part| {
                     let stored = nodes.iter().find(|node| *node.name == *part.name());
                     self.values(stored.ok_or_else(mismatch)?, part.data_type())

@@ -50,7 +50,9 @@ impl Footer {
         let mut tail = source.read(start..size).await?;
         let end =
             FooterTail::try_from(&tail[tail.len() - FOOTER_SIZE..]).map_err(Fault::malformed)?;
-        ensure!(!end.is_encrypted_footer(), "it is encrypted");
+        if end.is_encrypted_footer() {
+            return Err(Fault::Unsupported("it is encrypted".to_owned()));
+        }
         let len = end.metadata_length() + FOOTER_SIZE;
         ensure!(len as u64 <= size.min(MAX_FOOTER_BYTES), "its footer claims {len} bytes");
         if len > tail.len() {

@@ -213,6 +213,7 @@ async fn imported_files_need_a_name_mapping() {
     ));
     let refusal = file.scan(&every_field(&table), None).await.unwrap_err();
     assert!(refusal.to_string().contains("name-mapping"), "{refusal}");
+    assert!(matches!(refusal, lakepin_pages::Error::Unsupported { .. }), "{refusal}");
 
     let mapping: NameMapping = serde_json::from_str(
         r#"[{"field-id": 1, "names": ["a", "fixed"]}, {"field-id": 2, "names": ["large"]},

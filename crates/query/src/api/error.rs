@@ -58,7 +58,7 @@ pub enum ErrorCode {
     IdentityUnavailable,
     /// An operator cancelled the query.
     Cancelled,
-    /// A data file holds values that the table's type for their column cannot stand for.
+    /// A data file holds values that their column's type cannot stand for, or that lakepin cannot read.
     TypeMismatch,
     /// A data file is damaged, or is not the one that was indexed.
     CorruptFile,
