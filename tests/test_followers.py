@@ -9,7 +9,8 @@ from datetime import UTC, datetime, timedelta
 
 import pyarrow as pa
 from changes import writer
-from harness import LAKEPIN, Refused, eventually, known_bug
+from harness import FRAME_INDEX, LAKEPIN, Refused, Service, eventually, frames, known_bug
+from harness.encoders import StandIn
 from harness.relay import Cut, Relay
 from pyiceberg.types import StringType
 from test_since import head_of, since
@@ -157,3 +158,30 @@ def is_expired(service, table, snapshot):
         return not service.search(table, 0, snapshot={"exact": snapshot})
     except Refused:
         return True
+
+
+def test_a_prompt_is_encoded_once_even_if_the_table_gains_a_column(lake, service, tmp_path):
+    """B754."""
+    name, flags = "followed.prompted", ["--prompt=a cup", "--max-distance=2", "--format=jsonl"]
+    table = lake.create_table(name, frames(0, 300))
+    first = table.current_snapshot().snapshot_id
+    with (
+        StandIn() as encoder,
+        Service(
+            lake, nodes=1, indexers=0, LAKEPIN_ENCODER=f"{name}:embedding={encoder.url}"
+        ) as own,
+    ):
+        own.index(table, *FRAME_INDEX)
+        table.refresh().append(frames(300, 1))
+        own.catch_up(table)
+        handle = lakepin.Client(own.urls).table(name)
+        pages = handle.follow(prompt="a cup", max_distance=2, since=first, since_key="frame_id")
+        with following(
+            lake, own.urls[0], name, tmp_path / "new", f"--since={first}", *flags
+        ) as lines:
+            assert ids_in(lines(1)) == next(pages).to_arrow()["frame_id"].to_pylist() == [300]
+            encoder.reply, calls = lambda _: (400, {}), len(encoder.calls)
+            table.refresh().update_schema().add_column("site", StringType()).commit()
+            table.append(frames(301, 1).append_column("site", pa.array(["a"])))
+            assert json.loads(lines(2)[1])["row"]["site"] == next(pages).to_list()[0]["site"] == "a"
+            assert len(encoder.calls) == calls

@@ -32,6 +32,8 @@ MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
 # Beside the snapshot, these decide the columns of a result.
 _COLUMN_ARGUMENTS = ["select", "join", "reading", "max_staleness_ms"]
+# In a reading, these start the note of a prompt's vector, and leave the schema open.
+_VECTOR_NOTE, _ANY_SCHEMA = "encoded ", -1
 # These decide which snapshot is the newest that answers.
 _OF_THE_NEWEST = ["at_least", "max_staleness_ms", "deadline_ms"]
 # These say only how to give hits, and those ask for something else than hits.
@@ -159,7 +161,8 @@ class Table:
                     yield page
                 if page.truncated:
                     raise Truncated(export.CUT_OFF)
-            asked = after(page.snapshot, page.now)
+            reading = _for_next_round(query.get("reading"), page.reading)
+            asked = after(page.snapshot, page.now) | {"reading": reading}
             time.sleep(every_s)
 
     def export(
@@ -411,3 +414,17 @@ class Table:
         if not answer.endswith(END_OF_STREAM):
             raise Unreachable(f"{attempt.node.url}: {ENDED_EARLY}")
         return Result(hits)
+
+
+def _for_next_round(
+    own: dict[str, Any] | None, last: dict[str, Any] | None
+) -> dict[str, Any] | None:
+    """A follower's `own` reading, with the `last` one's vector of a prompt or picture."""
+
+    def texts(reading: dict[str, Any] | None, are_vectors: bool) -> list[dict[str, Any]]:
+        every = (reading or {}).get("text", [])
+        return [it for it in every if it["by"].startswith(_VECTOR_NOTE) == are_vectors]
+
+    if not (vector := texts(last, True)):
+        return own
+    return (own or {"schema_id": _ANY_SCHEMA}) | {"text": texts(own, False) + vector}

@@ -10,6 +10,8 @@ use utoipa::ToSchema;
 
 /// Stands for no column, since Iceberg's field ids are not negative.
 const NOTE_FIELD: i32 = -1;
+/// Stands for whichever schema a query would get without a reading.
+const ANY_SCHEMA: i32 = -1;
 
 /// How a query was read. A snapshot does not fix this, since columns are renamed and indexes are
 /// altered without a new one.
@@ -74,6 +76,18 @@ impl Reading {
     /// Asks only for this schema.
     pub fn of_schema(schema_id: i32) -> Self {
         Self { schema_id, ..Self::default() }
+    }
+
+    /// A follower's `own` reading, with the vector of this one's prompt or picture. It fixes nothing else.
+    pub fn for_next_round(&self, own: Option<Self>) -> Option<Self> {
+        let Some(vector) = self.note(Note::Encoded) else { return own };
+        let mut next = own.unwrap_or(Self::of_schema(ANY_SCHEMA));
+        next.text.retain(|it| !it.by.starts_with(Note::Encoded.prefix()));
+        Some(next.with_note(Note::Encoded, [vector]))
+    }
+
+    pub(crate) fn has_schema(&self) -> bool {
+        self.schema_id != ANY_SCHEMA
     }
 
     /// Whether the query named a snapshot by a ref.

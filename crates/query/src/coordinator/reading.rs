@@ -9,7 +9,7 @@ use crate::mount::View;
 
 /// How a request sees a version. That is the `usual` view, unless it sends back an `earlier` reading.
 pub fn view_for(earlier: Option<&Reading>, usual: &View) -> Result<View, QueryError> {
-    let Some(earlier) = earlier else { return Ok(usual.clone()) };
+    let Some(earlier) = earlier.filter(|it| it.has_schema()) else { return Ok(usual.clone()) };
     let (schema_id, id_of) = (earlier.schema_id, |view: &View| view.reading().schema_id);
     let differs = |note, view: &View| {
         earlier.note(note).is_some_and(|noted| Some(noted) != view.reading().note(note))

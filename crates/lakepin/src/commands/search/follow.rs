@@ -51,6 +51,9 @@ pub async fn run(
             eprint!("{}", summary::describe(hits, &answer)?);
         }
         request.since = after(&since, &answer);
+        if let Some(reading) = &answer.reading {
+            request.reading = reading.for_next_round(request.reading);
+        }
         last = Some(answer);
         tokio::time::sleep(ASK_EVERY).await;
     }
