@@ -313,6 +313,35 @@ def test_the_groups_are_the_rows_of_a_file_or_a_frame(lake, service, table, tmp_
             assert row | {"sum": int(row["sum"])} == wanted
 
 
+def test_a_batch_writes_each_querys_groups(lake, service, table, tmp_path):
+    """W751. Only the second query's sums outgrow 64 bits."""
+    filters, path = ["id < 0", "big > 0", "big < 0"], tmp_path / "queries.txt"
+    path.write_text("".join(f"{json.dumps({'filter': it})}\n" for it in filters))
+    request = {"group_by": ["flag"], "aggregates": {"sum": "sum(big)"}}
+    rows = [
+        {"flag": group["key"][0], **group["values"], "_query": line}
+        for line, sql in enumerate(filters)
+        for group in service.search(table, filter=sql, **request)["aggregates"]
+    ]
+    assert {row["_query"] for row in rows if row["sum"] > 2**63} == {1}
+    batch = ["search", "robots.typed", f"--url={service.urls[0]}", f"--batch={path}"]
+    search = [*batch, "--group-by=flag", "--aggregate=sum=sum(big)"]
+    for more in [], ["--limit=0"]:
+        done = lake.lakepin(*search, *more, "--format=jsonl")
+        assert [*map(json.loads, done.stdout.splitlines())] == rows
+        assert done.stderr.startswith(f"groups: {len(rows)} for 3 queries")
+    lake.lakepin(*search, "-o", tmp_path / "groups.parquet")
+    assert pq.read_table(tmp_path / "groups.parquet").to_pylist() == rows
+    header, *lines = lake.lakepin(*search, "--format=csv").stdout.splitlines()
+    assert header == '"flag","sum","_query"' and len(lines) == len(rows)
+    assert '"row"' in lake.lakepin(*search, "--limit=1", "--format=jsonl").stdout
+
+    for other, cause in [({}, "others for hits"), ({"group_by": ["few"]}, "different columns")]:
+        path.write_text(f"{json.dumps(request)}\n{json.dumps(other)}\n")
+        done = lake.lakepin(*batch, "--format=csv", check=False)
+        assert (done.returncode, done.stdout) == (2, "") and cause in done.stderr
+
+
 def test_a_rate_may_be_written_with_case(service, table):
     case = "{}(CASE WHEN few > 1 THEN {} ELSE {} END)".format
     named = {"a": case("avg", 1, 0), "b": case("avg", "1.0", "0.0"), "c": case("sum", 1, 0)}

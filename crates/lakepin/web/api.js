@@ -21,9 +21,14 @@ export function describeTag(table, tag, signal) {
   return call(path, { signal }, DEADLINE_MS);
 }
 
-export function search(table, request, signal) {
+/** Ways to get hits: as values, as the cells of the command's CSV, or with each number as it was written. */
+const AS_VALUES = { accept: "application/json", revive: keepLongsExact };
+export const AS_CELLS = { ...AS_VALUES, accept: "application/vnd.lakepin.cells+json" };
+export const AS_WRITTEN = { ...AS_VALUES, revive: keepDigits };
+
+export function search(table, request, signal, form) {
   const body = JSON.stringify({ ...request, deadline_ms: DEADLINE_MS });
-  return call(searchUrl(table), { method: "POST", body, signal }, DEADLINE_MS + PATIENCE_MS);
+  return call(searchUrl(table), { method: "POST", body, signal }, DEADLINE_MS + PATIENCE_MS, form);
 }
 
 export const searchUrl = (table) =>
@@ -31,12 +36,12 @@ export const searchUrl = (table) =>
 
 export const hasToken = () => Boolean(currentToken());
 
-async function call(path, options, timeoutMs) {
+async function call(path, options, timeoutMs, { accept, revive } = AS_VALUES) {
   for (;;) {
     const token = currentToken();
-    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const headers = { Accept: accept, ...(token && { Authorization: `Bearer ${token}` }) };
     const { status, text } = await exchange(path, { ...options, headers }, timeoutMs);
-    const body = JSON.parse(text, keepLongsExact);
+    const body = JSON.parse(text, revive);
     if (status === 200) return body;
     if (status !== 401) throw new Refusal(body.error);
     if (token === currentToken()) await askForToken(token && body.error.message);
@@ -66,4 +71,8 @@ function keepLongsExact(_key, value, context) {
   if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
   if (!context) throw new Error("this browser would round 64-bit values: use a newer one");
   return /^-?\d+$/.test(context.source) ? BigInt(context.source) : value;
+}
+
+function keepDigits(_key, value, context) {
+  return typeof value === "number" ? JSON.rawJSON(context.source) : value;
 }

@@ -4,10 +4,12 @@
 import { Refusal, search } from "./api.js";
 import { keyParts, namesOf } from "./names.js";
 import { examplesOf, toRequest } from "./request.js";
-import { identifier } from "./sql.js";
+import { identifier, typeOf } from "./sql.js";
+import { tableNamed } from "./status.js";
 
 /** A ranking by vector ends here, unless a distance limits it. */
 const RANKED_HITS = 10_000;
+const DOWNLOAD_PAGE_HITS = 1000;
 
 export class Result {
   #answers = new Map();
@@ -43,7 +45,7 @@ export class Result {
     const [sent, answer] = await searchOn(query.on, table, first, signal).catch(async (error) => {
       throw await blamed(error, table, query, signal);
     });
-    const result = new Result(table, query, request, sent, answer);
+    const result = new Result(withJoined(table, request), query, request, sent, answer);
     await result.#name(answer.hits);
     signal.throwIfAborted();
     return result;
@@ -89,6 +91,11 @@ export class Result {
     }
   }
 
+  /** Whether it can be searched again by some of its hits. A clip is no row, and so no example. */
+  get takesExamples() {
+    return this.table.index.vector.length > 0 && !this.request.clips;
+  }
+
   /** A filter that picks only `hit`. */
   nameOf(hit) {
     return this.#names.get(hit);
@@ -104,7 +111,7 @@ export class Result {
         if (error.code !== "bad_request") throw error;
       }
     };
-    const names = this.table.index.vector.length > 0 ? await namesOf(this.table, hits, count) : [];
+    const names = this.takesExamples ? await namesOf(this.table, hits, count) : [];
     const hidden = keyParts(this.table).filter((part) => !this.query.select.includes(part));
     hits.forEach((hit, at) => {
       this.#names.set(hit, names[at]);
@@ -142,17 +149,42 @@ export class Result {
     if (["snapshot_expired", "not_found"].includes(error.code)) return error;
   }
 
-  /** The page of the same ranking that starts at `cursor`. */
-  pageAt(cursor, limit, signal, select = this.request.select) {
-    const request = { ...this.#first, select, count: false, explain: false, cursor, limit };
-    return search(this.table.name, request, signal);
+  /**
+   * Its first `wanted` hits in another `form`, page by page. An approximate ranking depends on the
+   * size of its pages, so the hits on show are asked for as they were.
+   */
+  async *again(wanted, { form, select = this.request.select }, signal) {
+    const shown = this.hits;
+    const mayShift = Boolean(this.request.vector) && !this.request.exact;
+    let request = { ...this.request, select, reading: this.reading };
+    let [given, most] = [0, DOWNLOAD_PAGE_HITS];
+    while (given < wanted) {
+      const asShown = mayShift && given < shown.length;
+      const limit = asShown ? this.request.limit : Math.min(most, wanted - given);
+      let page;
+      try {
+        const id = request.cursor ? undefined : this.snapshot.id;
+        [request, page] = await searchOn(id, this.table, { ...request, limit }, signal, form);
+      } catch (error) {
+        if (error.code !== "too_large" || asShown || limit === 1) throw error;
+        most = Math.ceil(limit / 4);
+        continue;
+      }
+      const hits = page.hits.slice(0, wanted - given);
+      if (hits.some((hit, at) => shown[given + at] && placeOf(hit) !== placeOf(shown[given + at])))
+        throw new Error("the index has changed since this search, so search again");
+      yield { ...page, hits };
+      if (!page.next_cursor) return;
+      given += hits.length;
+      request = { ...request, cursor: page.next_cursor };
+    }
   }
 
   /** Adds the next page to the hits. */
   async extend() {
     const cursor = this.next_cursor;
-    const { limit, select } = this.#first;
-    const { hits, next_cursor, truncated } = await this.pageAt(cursor, limit, undefined, select);
+    const request = { ...this.#first, count: false, explain: false, cursor };
+    const { hits, next_cursor, truncated } = await search(this.table.name, request);
     await this.#name(hits);
     // A second click may have asked for the same page.
     if (cursor !== this.next_cursor) return;
@@ -174,12 +206,25 @@ export class Result {
   }
 }
 
+const placeOf = ({ file, position }) => JSON.stringify([file, position]);
+
+/** `table`, which also knows the types of the columns that a request joins to it. */
+function withJoined(table, { join = {} }) {
+  const joined = Object.entries(join).flatMap(([alias, side]) => {
+    const { schema = [], nested = [] } = tableNamed(side.table) ?? {};
+    return [...schema, ...nested].map(({ name, type }) => ({ name: `${alias}.${name}`, type }));
+  });
+  return { ...table, joined };
+}
+
 /** The same `error`, but about what the user typed or chose, and not about what was made of both. */
 async function blamed(error, table, query, signal) {
   const [, part, at = 0, cause] = error.message.match(/^([\w.]+)(?:\[(\d+)\])?: (.*)$/s) ?? [];
   const about = (message) => new Refusal({ code: error.code, message });
   const example = { "vector.like": examplesOf(query), "vector.unlike": query.unlike }[part]?.[at];
   if (example && example !== query.vector) return about(`example: ${example}: ${cause}`);
+  const column = cause?.match(/`(.*?)`/s)?.[1];
+  if (part === "select" && query.joined && !typeOf(table, column)) return about(`joined: ${cause}`);
   if (part !== "filter" || query.where.length === 0) return error;
   const own = toRequest(table, { ...query, where: [] });
   const { filter, snapshot, join, side_snapshots, reading } = own;
@@ -189,8 +234,8 @@ async function blamed(error, table, query, signal) {
 }
 
 /** Searches the snapshot `id`, if there is one. Returns the request that did it and the answer. */
-async function searchOn(id, table, request, signal) {
-  const send = async (sent) => [sent, await search(table.name, sent, signal)];
+async function searchOn(id, table, request, signal, form) {
+  const send = async (sent) => [sent, await search(table.name, sent, signal, form)];
   if (!id) return send(request);
   // A tag may have an index definition of its own, so it is asked for as long as it has not moved.
   const byName = request.snapshot?.ref && (await send(request));

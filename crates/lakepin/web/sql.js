@@ -12,7 +12,7 @@ const isPlain = (name) => /^[a-z_][a-z0-9_]*$/.test(name) && !KEYWORDS.has(name)
 const quoted = (name) => (isPlain(name) ? name : `"${name.replaceAll('"', '""')}"`);
 
 export const typeOf = (table, column) =>
-  [...table.schema, ...table.nested].find(({ name }) => name === column)?.type;
+  [...table.schema, ...table.nested, ...(table.joined ?? [])].find(({ name }) => name === column)?.type;
 
 /** A dot may be part of a column's own name, or lead into a struct. */
 export function identifier(table, column) {

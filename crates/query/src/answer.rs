@@ -10,10 +10,11 @@ use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::Serialize;
+use serde_json::ser::Formatter;
 use serde_json::value::RawValue;
 
 use crate::admission::{Allowance, Charged, Reservation};
-use crate::api::{AnswerBody, BatchLine, ErrorCode, JsonRows, QueryError};
+use crate::api::{AnswerBody, BatchLine, CsvText, ErrorCode, Hit, JsonRows, QueryError};
 use crate::limits::ROW_COPIES;
 
 /// An answer before it is encoded.
@@ -66,19 +67,24 @@ impl Encoding {
 impl Answer {
     /// The answer as an [`AnswerBody`].
     pub fn to_json(self) -> Result<Bytes, QueryError> {
-        let Self { body, rows, mut memory, for_json, .. } = self;
-        let reserved_bytes = memory.iter().map(Reservation::bytes).sum::<u64>() as usize;
-        let paid_bytes = reserved_bytes - reserved_bytes / ROW_COPIES;
-        // To grow into that room, it would have to be copied.
-        let bytes = Vec::with_capacity(paid_bytes);
-        let mut out = ChargedText { bytes, paid_bytes, allowance: for_json };
-        let rows = JsonRows::new(&rows).map_err(unwritable)?;
-        let written = body.serialize(&mut serde_json::Serializer::with_formatter(&mut out, rows));
-        memory.extend(out.allowance.finish()?);
-        written.map_err(unwritable)?;
-        // It may wait long for its reader, and up to half of its room is unused.
-        out.bytes.shrink_to_fit();
-        Ok(Bytes::from_owner(Charged { bytes: out.bytes, _memory: memory }))
+        let rows = JsonRows::new(&self.rows).map_err(unwritable)?;
+        charged_json(&self.body, rows, self.memory, self.for_json)
+    }
+
+    /// The same for the web page's downloads. Each hit's `row` is a list of the cells of its line of CSV,
+    /// and `header` is such a list too.
+    pub fn to_cells(self) -> Result<Bytes, QueryError> {
+        #[derive(Serialize)]
+        struct Headed {
+            header: Vec<String>,
+            #[serde(flatten)]
+            body: AnswerBody,
+        }
+        let hits = with_clips(with_addresses(self.rows, &self.body.hits)?, self.clips);
+        let hits = hits.map_err(unwritable)?;
+        let answer = Headed { header: CsvText::Guarded.header(hits.schema_ref()), body: self.body };
+        let rows = CsvText::Guarded.rows(&hits).map_err(unwritable)?;
+        charged_json(&answer, rows, self.memory, self.for_json)
     }
 
     /// The hits as an Arrow stream of one batch.
@@ -89,13 +95,44 @@ impl Answer {
     }
 }
 
-/// The selected `rows`, then `_score`, `_file` and `_position`. The schema's metadata holds each other
-/// field of the answer, as JSON.
+/// Writes `body`, whose hits get their `rows`.
+fn charged_json(
+    body: &impl Serialize,
+    rows: impl Formatter,
+    mut memory: Vec<Reservation>,
+    for_json: Allowance,
+) -> Result<Bytes, QueryError> {
+    let reserved_bytes = memory.iter().map(Reservation::bytes).sum::<u64>() as usize;
+    let paid_bytes = reserved_bytes - reserved_bytes / ROW_COPIES;
+    // To grow into that room, it would have to be copied.
+    let bytes = Vec::with_capacity(paid_bytes);
+    let mut out = ChargedText { bytes, paid_bytes, allowance: for_json };
+    let written = body.serialize(&mut serde_json::Serializer::with_formatter(&mut out, rows));
+    memory.extend(out.allowance.finish()?);
+    written.map_err(unwritable)?;
+    // It may wait long for its reader, and up to half of its room is unused.
+    out.bytes.shrink_to_fit();
+    Ok(Bytes::from_owner(Charged { bytes: out.bytes, _memory: memory }))
+}
+
+/// The hits [with their addresses](with_addresses). The schema's metadata holds each other field of the
+/// answer, as JSON.
 pub(crate) fn hits_as_arrow(
     mut body: AnswerBody,
     rows: RecordBatch,
 ) -> Result<RecordBatch, QueryError> {
-    let hits = std::mem::take(&mut body.hits);
+    let hits = with_addresses(rows, &std::mem::take(&mut body.hits))?;
+    // The fields stay text, as a tree of JSON values takes 600 bytes for each value of a facet.
+    let body = serde_json::to_string(&body).map_err(unwritable)?;
+    let body: BTreeMap<String, &RawValue> = serde_json::from_str(&body).map_err(unwritable)?;
+    let others = body.into_iter().filter(|(name, _)| name != "hits");
+    let metadata = others.map(|(name, value)| (name, value.get().to_owned())).collect();
+    let schema = Schema::new_with_metadata(hits.schema_ref().fields().clone(), metadata);
+    hits.with_schema(schema.into()).map_err(unwritable)
+}
+
+/// The selected `rows` of some `hits`, then `_score`, `_file` and `_position`.
+fn with_addresses(rows: RecordBatch, hits: &[Hit]) -> Result<RecordBatch, QueryError> {
     let about: [(&str, ArrayRef); 3] = [
         ("_score", Arc::new(Float64Array::from_iter(hits.iter().map(|hit| hit.score)))),
         ("_file", Arc::new(StringArray::from_iter_values(hits.iter().map(|hit| &hit.file)))),
@@ -111,13 +148,7 @@ pub(crate) fn hits_as_arrow(
             .push(Field::new(unique_name(name, &fields), column.data_type().clone(), true).into());
         columns.push(column);
     }
-    // The fields stay text, as a tree of JSON values takes 600 bytes for each value of a facet.
-    let body = serde_json::to_string(&body).map_err(unwritable)?;
-    let body: BTreeMap<String, &RawValue> = serde_json::from_str(&body).map_err(unwritable)?;
-    let others = body.into_iter().filter(|(name, _)| name != "hits");
-    let metadata = others.map(|(name, value)| (name, value.get().to_owned())).collect();
-    let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
-    RecordBatch::try_new(schema, columns).map_err(unwritable)
+    RecordBatch::try_new(Schema::new(fields).into(), columns).map_err(unwritable)
 }
 
 /// `hits` with a last column `_clip`, if there are `clips`.
@@ -184,7 +215,7 @@ mod tests {
 
     #[test]
     fn an_encoded_answer_keeps_its_memory_until_it_is_dropped() {
-        for encode in [Answer::to_json, Answer::to_arrow] {
+        for encode in [Answer::to_json, Answer::to_arrow, Answer::to_cells] {
             let (pool, rows) = (Memory::new(1000), RecordBatch::new_empty(Schema::empty().into()));
             let reserve = || pool.reserve(Priority::default(), Use::Rows, 600);
             let memory = vec![reserve().unwrap()];

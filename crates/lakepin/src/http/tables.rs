@@ -22,6 +22,8 @@ use super::query_call::{QUERY_ID_HEADER, QueryCall};
 use super::{App, ErrorBody, request};
 
 pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
+/// What the web page asks for, to save hits as CSV. It is no part of the API.
+const CSV_CELLS: &str = "application/vnd.lakepin.cells+json";
 const JSON_LINES: &str = "application/x-ndjson";
 /// Holds what a batch has fixed.
 pub const RESUME_HEADER: &str = "lakepin-resume";
@@ -95,10 +97,10 @@ pub(super) async fn describe(
     ),
 )]
 pub(super) async fn search(State(app): State<Arc<App>>, mut call: QueryCall) -> Response {
-    let (encoding, span) = (accepted(&call.headers), call.span());
+    let (encode, span) = (encoder(&call.headers), call.span());
     let answer = async {
         let (request, arrival, _memory) = call.read(request::MAX_SEARCH_BYTES).await?;
-        app.node.search(&call.table, request, arrival, move |answer| encode(answer, encoding)).await
+        app.node.search(&call.table, request, arrival, encode).await
     };
     let outcome =
         without_panic(answer).instrument(span).await.inspect_err(|it| call.record.fail(it));
@@ -146,12 +148,23 @@ pub(super) async fn batch(
     Ok((headers, call.stream(chunks, memory)).into_response())
 }
 
-fn accepted(headers: &HeaderMap) -> Encoding {
+fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
     let mut types = headers.get_all(header::ACCEPT).iter().filter_map(|types| types.to_str().ok());
-    if types.any(|types| types.contains(ARROW_STREAM)) { Encoding::Arrow } else { Encoding::Json }
+    types.any(|types| types.contains(media_type))
 }
 
-fn encode(answer: Answer, encoding: Encoding) -> Result<Response, QueryError> {
-    let content_type = if encoding == Encoding::Arrow { ARROW_STREAM } else { "application/json" };
-    Ok(([(header::CONTENT_TYPE, content_type)], encoding.answer(answer)?).into_response())
+fn accepted(headers: &HeaderMap) -> Encoding {
+    if accepts(headers, ARROW_STREAM) { Encoding::Arrow } else { Encoding::Json }
+}
+
+fn encoder(headers: &HeaderMap) -> impl Fn(Answer) -> Result<Response, QueryError> + Copy + use<> {
+    let (wants_cells, encoding) = (accepts(headers, CSV_CELLS), accepted(headers));
+    move |answer| {
+        let (content_type, body) = match encoding {
+            Encoding::Arrow => (ARROW_STREAM, answer.to_arrow()?),
+            Encoding::Json if wants_cells => (CSV_CELLS, answer.to_cells()?),
+            Encoding::Json => ("application/json", answer.to_json()?),
+        };
+        Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+    }
 }

@@ -59,6 +59,16 @@ impl<'a> JsonRows<'a> {
         });
         Some(&self.object)
     }
+
+    /// The same row's values, each by itself.
+    pub fn next_values(&mut self) -> Option<impl Iterator<Item = String>> {
+        let row = self.ahead.next()?;
+        Some(self.columns.iter_mut().map(move |(_, column)| {
+            let mut json = Vec::new();
+            write_nullable(column, row, &mut json);
+            String::from_utf8(json).expect("JSON is UTF-8")
+        }))
+    }
 }
 
 /// Writes the next row in the place of each raw value, so that no row is parsed or held twice.

@@ -7,6 +7,7 @@ use anyhow::{Context, anyhow, ensure};
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use lakepin_query::api::{
     AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SideNames,
     SnapshotChoice, SnapshotName,
@@ -20,7 +21,7 @@ use tokio::task::block_in_place;
 use super::client::BlockingBody;
 use super::output::{Output, from_metadata};
 use super::summary::{self, MORE_REMAIN};
-use super::{ApiClient, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS};
+use super::{ApiClient, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS, groups};
 use crate::exit;
 use crate::http::{ARROW_STREAM, RESUME_HEADER};
 
@@ -28,6 +29,8 @@ use crate::http::{ARROW_STREAM, RESUME_HEADER};
 const REQUEST_BYTES: usize = 32 << 20;
 /// With `--all`, most queries should end on their first page, and many should still share their reads.
 const FIRST_PAGE_HITS: u64 = 500;
+const GROUPS_BESIDE_HITS: &str = "some queries ask for groups and others for hits, which only \
+    --format json can hold together";
 
 /// The `snapshot` on which the `queries` agree. It fails if they cannot run as one batch.
 pub fn snapshot_of(
@@ -42,22 +45,48 @@ pub fn snapshot_of(
     Ok(snapshot)
 }
 
-/// Writes each query's hits as they come: its first page, or `all` its pages. If none is answered, the
-/// output gets the `columns` of that request. If it `is_kept`, its queries name all that they may read.
+/// What is written of each query.
+#[derive(Clone, Copy, PartialEq)]
+pub enum BatchExtent {
+    FirstPage,
+    AllPages,
+    Groups,
+}
+
+/// It fails if some `queries` would write groups, and others hits.
+pub fn extent_of(
+    queries: &BTreeMap<usize, SearchRequest>,
+    all: bool,
+    output: &Output,
+) -> anyhow::Result<BatchExtent> {
+    if all || output.has_whole_answers() {
+        return Ok(if all { BatchExtent::AllPages } else { BatchExtent::FirstPage });
+    }
+    let grouped: BTreeSet<bool> = queries.values().map(groups::are_the_output).try_collect()?;
+    ensure!(grouped.len() <= 1, exit::usage(GROUPS_BESIDE_HITS));
+    Ok(if grouped.contains(&true) { BatchExtent::Groups } else { BatchExtent::FirstPage })
+}
+
+/// Writes each query's hits as they come, or in the end all groups. If none is answered, the output of
+/// hits gets the `columns` of that request. If it `is_kept`, its queries name all that they may read.
 pub async fn run(
     queries: BTreeMap<usize, SearchRequest>,
-    all: bool,
+    extent: BatchExtent,
     is_kept: bool,
     columns: SearchRequest,
     mut client: ApiClient,
     output: Output,
 ) -> anyhow::Result<()> {
-    let snapshot = snapshot_of(&queries, all)?;
+    let snapshot = snapshot_of(&queries, extent == BatchExtent::AllPages)?;
     // All run on one snapshot, so the strictest bound holds.
     let bounds = queries.values().map(|query| query.max_staleness_ms);
     let max_staleness_ms = bounds.min_by_key(|ms| ms.unwrap_or(DEFAULT_STALENESS_MS)).flatten();
     let encode = |query: &SearchRequest| {
-        let limit = query.limit.or(all.then_some(FIRST_PAGE_HITS));
+        let limit = match extent {
+            BatchExtent::FirstPage => query.limit,
+            BatchExtent::AllPages => query.limit.or(Some(FIRST_PAGE_HITS)),
+            BatchExtent::Groups => Some(0),
+        };
         to_raw_value(&SearchRequest {
             snapshot: None,
             max_staleness_ms: None,
@@ -86,7 +115,7 @@ pub async fn run(
         queries,
         pending,
         request,
-        all,
+        extent,
         is_kept,
         output,
         progress,
@@ -108,7 +137,7 @@ pub async fn run(
             retried => retried?,
         }
     }
-    if batch.outcome.notes.is_empty() && batch.output.media_type() == ARROW_STREAM {
+    if batch.outcome.notes.is_empty() && batch.media_type() == ARROW_STREAM {
         match client.search(&columns, ARROW_STREAM).await {
             Ok(body) => _ = batch.output.write_page(body, Some(0))?,
             Err(error) if batch.outcome.faults.is_empty() => return Err(error),
@@ -125,7 +154,7 @@ struct BatchReader {
     /// Those that still lack an answer, as they are sent.
     pending: BTreeMap<usize, Box<RawValue>>,
     request: BatchRequest,
-    all: bool,
+    extent: BatchExtent,
     is_kept: bool,
     output: Output,
     progress: ProgressBar,
@@ -139,6 +168,8 @@ struct BatchOutcome {
     /// A line for each vector column that has vectors of several lengths.
     left_out: BTreeSet<String>,
     hits: u64,
+    /// They wait for the end, since the type of a column of sums depends on all of them.
+    groups: BTreeMap<usize, AnswerBody>,
     /// The counts, facets and plans that queries asked for.
     notes: BTreeMap<usize, Vec<String>>,
     /// The queries that have more hits than were written.
@@ -155,6 +186,14 @@ struct PartHead {
 }
 
 impl BatchReader {
+    fn media_type(&self) -> &'static str {
+        if self.extent == BatchExtent::Groups {
+            "application/json"
+        } else {
+            self.output.media_type()
+        }
+    }
+
     /// Sends as many of the pending queries as one request holds.
     async fn send(&mut self, client: &mut ApiClient) -> anyhow::Result<()> {
         let mut bytes = 0;
@@ -165,7 +204,7 @@ impl BatchReader {
         });
         let lines: Vec<usize>;
         (lines, self.request.queries) = sent.map(|(line, query)| (*line, query.clone())).unzip();
-        let media_type = self.output.media_type();
+        let media_type = self.media_type();
         let response = client.post("batch", &self.request, media_type).await?;
         let resume = response.headers().get(RESUME_HEADER).and_then(|it| it.to_str().ok());
         let mut resume = resume.map(str::to_owned);
@@ -210,9 +249,13 @@ impl BatchReader {
         body: Bytes,
         client: &mut ApiClient,
     ) -> anyhow::Result<()> {
-        let (mut hits, mut answer) = block_in_place(|| self.output.write_page(body, Some(line)))?;
+        let (mut hits, mut answer) = match self.extent {
+            BatchExtent::Groups => (0, self.take_groups(line, &body)?),
+            _ => block_in_place(|| self.output.write_page(body, Some(line)))?,
+        };
+        let all = self.extent == BatchExtent::AllPages;
         let (mut later, may_shrink) = (None, self.queries[&line].limit.is_none());
-        while self.all && answer.next_cursor.is_some() {
+        while all && answer.next_cursor.is_some() {
             let request = later.get_or_insert_with(|| self.later_page(line));
             request.cursor = answer.next_cursor.take();
             match super::page(request, client, self.output.media_type(), may_shrink).await {
@@ -227,7 +270,7 @@ impl BatchReader {
                 }
             }
         }
-        if self.all && answer.truncated {
+        if all && answer.truncated {
             self.outcome.faults.insert(line, super::CUT_OFF.to_owned());
         } else if answer.next_cursor.is_some() && hits > 0 || answer.truncated {
             self.outcome.unfinished.insert(line);
@@ -253,6 +296,19 @@ impl BatchReader {
         Ok(())
     }
 
+    /// Keeps the groups of an answer, and gives the rest of it.
+    fn take_groups(&mut self, line: usize, body: &[u8]) -> anyhow::Result<AnswerBody> {
+        let mut answer: AnswerBody = serde_json::from_slice(body)?;
+        let groups = AnswerBody {
+            snapshot: answer.snapshot.clone(),
+            aggregates: answer.aggregates.take(),
+            aggregate_types: std::mem::take(&mut answer.aggregate_types),
+            ..AnswerBody::default()
+        };
+        self.outcome.groups.insert(line, groups);
+        Ok(answer)
+    }
+
     fn later_page(&self, line: usize) -> SearchRequest {
         let first = self.queries[&line].clone();
         SearchRequest {
@@ -264,17 +320,18 @@ impl BatchReader {
         }
     }
 
-    fn finish(self) -> anyhow::Result<()> {
-        let BatchOutcome { snapshot, sides, left_out, hits, notes, unfinished, faults } =
+    fn finish(mut self) -> anyhow::Result<()> {
+        let BatchOutcome { snapshot, sides, left_out, hits, groups, notes, unfinished, faults } =
             self.outcome;
+        let answers = groups.iter().map(|(line, answer)| (*line, &self.queries[line], answer));
+        let amount = match self.extent {
+            BatchExtent::Groups => format!("groups: {}", self.output.write_groups_of_all(answers)?),
+            _ => format!("hits: {hits}"),
+        };
         self.output.finish()?;
         self.progress.finish_and_clear();
         let from = snapshot.map(|it| format!(", from snapshot {} of {}", it.id, it.committed_at));
-        eprintln!(
-            "hits: {hits} for {} queries{}",
-            self.progress.position(),
-            from.unwrap_or_default()
-        );
+        eprintln!("{amount} for {} queries{}", self.progress.position(), from.unwrap_or_default());
         summary::sides(&sides).chain(left_out).for_each(|line| eprintln!("{line}"));
         for (line, notes) in &notes {
             notes.iter().for_each(|note| eprintln!("line {}: {note}", line + 1));

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use itertools::Itertools;
 use lakepin_lake::TableName;
-use lakepin_query::api::{SearchRequest, VectorSearch};
+use lakepin_query::api::{SearchRequest, VectorSearch, unguarded};
 use lakepin_sql::check_syntax;
 
 use super::csv_rows::{self, CsvCell, CsvRow};
@@ -102,6 +102,7 @@ fn from_matrix(bytes: &[u8]) -> anyhow::Result<Queries> {
 /// Each row picks an example by the columns `keys`, or by all that the header names. A single key
 /// needs no header.
 fn from_csv(text: &str, keys: Option<Vec<String>>, delimiter: u8) -> anyhow::Result<Queries> {
+    let keys = keys.map(|keys| keys.iter().map(|key| unquoted(key)).collect_vec());
     let rows = csv_rows::read(text, keys.as_deref().unwrap_or_default(), delimiter)?;
     let Some((header, body)) = rows.split_first() else { return Ok(Queries::new()) };
     let header = header.cells.iter().map(CsvCell::name).collect_vec();
@@ -149,6 +150,17 @@ fn from_csv(text: &str, keys: Option<Vec<String>>, delimiter: u8) -> anyhow::Res
     rows.iter().map(query).collect()
 }
 
+/// A name as a header has it, from the spelling of a list of columns, in which a doubled quote is one.
+fn unquoted(key: &str) -> String {
+    let parts = key.split('"').collect_vec();
+    let is_doubled = |at| at % 2 == 0 && 0 < at && at + 1 < parts.len();
+    let part = |(at, part): (usize, &&str)| match *part {
+        "" if is_doubled(at) => "\"".to_owned(),
+        part => part.to_owned(),
+    };
+    parts.iter().enumerate().map(part).collect()
+}
+
 /// The `_file` and `_position` of a table of hits. They follow the table's own columns, and have
 /// more underscores where those have their names.
 fn address_among(columns: &[(String, usize)]) -> Option<&[(String, usize)]> {
@@ -161,7 +173,7 @@ fn address_among(columns: &[(String, usize)]) -> Option<&[(String, usize)]> {
 fn equality(column: &str, CsvCell { text: cell, is_quoted }: &CsvCell) -> String {
     let name = column.trim_matches('"').split('.').map(|it| it.replace('"', "\"\"")).join("\".\"");
     let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
-    match super::csv::unguarded(cell) {
+    match unguarded(cell) {
         // The apostrophe may also be the key's own. If both rows exist, the example is refused.
         Some(text) => format!("\"{name}\" IN ({}, {})", literal(text), literal(cell)),
         // `""` is empty text, and also how pandas and others write a null.
@@ -204,6 +216,14 @@ mod tests {
         assert_eq!(filters(" id ,\" a\"\n 7 , b\n", &[]).unwrap(), [(1, spaced.into())]);
         let both = r#""a"."b" = 'it''s' AND "c" IS NULL"#;
         assert_eq!(filters("a.b,c\nit's,\n", &[]).unwrap(), [(1, both.into())]);
+        for (text, key, name) in [
+            ("\"a.b\",c\n7,8\n", r#""a.b""#, r#""a"."b""#),
+            ("a.b,c\n7,8\n", r#""a"."b""#, r#""a"."b""#),
+            ("Title\n\"a;b, c\",d\n7,8\n", r#""a;b, c""#, r#""a;b, c""#),
+            ("\"a\"\"b\",c\n7,8\n", r#""a""b""#, r#""a""b""#),
+        ] {
+            assert_eq!(filters(text, &[key]).unwrap()[0].1, format!("{name} = '7'"));
+        }
         for (text, keys, cause) in [
             ("7\n8\n", &[][..], "--batch-key"),
             ("a,b\n7,8\n", &["id"], "only: a, b"),

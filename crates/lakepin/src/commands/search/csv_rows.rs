@@ -39,8 +39,9 @@ pub fn read(text: &str, keys: &[String], delimiter: u8) -> anyhow::Result<Vec<Cs
     let text = &text[line_starts(text).nth(title_lines).unwrap_or(text.len())..];
     let starts = line_starts(text).collect_vec();
     let first = text.trim_start().split(['\r', '\n']).next().unwrap_or_default();
+    let mut ends_cell = delimiter_test();
     let delimiter =
-        declared.or(first.bytes().find(|byte| DELIMITERS.contains(byte))).unwrap_or(delimiter);
+        declared.or(first.chars().find(|c| ends_cell(*c)).map(|c| c as u8)).unwrap_or(delimiter);
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(delimiter).has_headers(false).flexible(true);
     let mut rows = Vec::new();
@@ -76,6 +77,18 @@ pub fn with_line_feeds(text: &str) -> String {
     text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
+/// Tells of each character of a line in turn whether it is a delimiter outside quotes.
+fn delimiter_test() -> impl FnMut(char) -> bool {
+    let (mut is_quoted, mut may_open) = (false, true);
+    move |c| {
+        let is_quote = c == '"' && (is_quoted || may_open);
+        is_quoted ^= is_quote;
+        let is_delimiter = !is_quoted && DELIMITERS.map(char::from).contains(&c);
+        may_open = is_quote || is_delimiter;
+        is_delimiter
+    }
+}
+
 fn line_starts(text: &str) -> impl Iterator<Item = usize> {
     let ends = text.match_indices(['\r', '\n']).filter(|(at, _)| !text[*at..].starts_with("\r\n"));
     std::iter::once(0).chain(ends.map(|(at, _)| at + 1))
@@ -98,7 +111,7 @@ fn cells_of(record: &csv::StringRecord, mut written: &str) -> Option<Vec<CsvCell
 /// The lines above the one that names the `keys`. They must not be what could as well be rows.
 fn title_lines(text: &str, keys: &[String]) -> anyhow::Result<usize> {
     fn cells(line: &str) -> impl Iterator<Item = &str> {
-        line.split(DELIMITERS.map(char::from)).map(|it| it.trim().trim_matches('"'))
+        line.split(delimiter_test()).map(|it| it.trim().trim_matches('"'))
     }
     let places_of_keys = |line| -> Option<Vec<usize>> {
         keys.iter().map(|key| cells(line).position(|it| it.eq_ignore_ascii_case(key))).collect()

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use arrow::array::{
     ArrayRef, BinaryArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, RecordBatch,
     StringArray,
@@ -11,15 +11,18 @@ use arrow::array::{
 use base64::prelude::{BASE64_STANDARD, Engine};
 use indexmap::IndexMap;
 use itertools::Itertools;
-use lakepin_query::api::SearchRequest;
+use lakepin_query::api::{AnswerBody, CsvText, SearchRequest};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::csv::CsvText;
 use crate::exit;
 
-/// Refuses a `request` for groups alone that also says how to give hits.
-pub fn refuse_fields_of_hits(request: &SearchRequest) -> anyhow::Result<()> {
+/// Whether a `request` for one page asks for groups and no hits. It fails if it also says how to give hits.
+pub fn are_the_output(request: &SearchRequest) -> anyhow::Result<bool> {
+    if !request.has_aggregates() || request.limit.map_or(request.select.is_some(), |hits| hits > 0)
+    {
+        return Ok(false);
+    }
     let SearchRequest { order_by, sample, select, cursor, .. } = request;
     let flags = [
         ("order-by", order_by.is_some()),
@@ -27,7 +30,9 @@ pub fn refuse_fields_of_hits(request: &SearchRequest) -> anyhow::Result<()> {
         ("select", select.is_some()),
         ("cursor", cursor.is_some()),
     ];
-    let Some((flag, _)) = flags.into_iter().find(|(_, is_given)| *is_given) else { return Ok(()) };
+    let Some((flag, _)) = flags.into_iter().find(|(_, is_given)| *is_given) else {
+        return Ok(true);
+    };
     bail!(exit::usage(format!(
         "--{flag} applies to hits, and only groups would be written, in the order of their keys: \
          leave it out, or ask for hits too with --limit"
@@ -75,13 +80,10 @@ struct AnsweredGroup<'a> {
 }
 
 impl<'a> GroupRows<'a> {
-    /// From the `aggregates` of the answer to a `request`, and their `types`. A name that is taken gets
-    /// underscores.
-    pub fn new(
-        request: &SearchRequest,
-        aggregates: &'a RawValue,
-        types: &[String],
-    ) -> anyhow::Result<Self> {
+    /// Those of the `answer` to a `request`. A name that is taken gets underscores.
+    pub fn new(request: &SearchRequest, answer: &'a AnswerBody) -> anyhow::Result<Self> {
+        let aggregates = answer.aggregates.as_ref().context("the answer has no groups")?;
+        let types = &answer.aggregate_types;
         let mut names = Vec::<String>::new();
         for mut name in request.group_by.iter().chain(request.aggregates.keys()).cloned() {
             while names.contains(&name) {
@@ -98,6 +100,27 @@ impl<'a> GroupRows<'a> {
         ensure!(types.len() == names.len(), "the node names no types of groups: upgrade it");
         let kinds = types.iter().map(|it| ValueKind::of(it)).collect();
         Ok(Self { names, kinds, rows: groups.into_iter().map(row).collect() })
+    }
+
+    /// With a last column for the number of their `query` in a batch.
+    pub fn of_query(mut self, mut name: String, query: &'a RawValue) -> Self {
+        while self.names.contains(&name) {
+            name.insert(0, '_');
+        }
+        self.names.push(name);
+        self.kinds.push(ValueKind::Whole);
+        self.rows.iter_mut().for_each(|row| row.push(query));
+        self
+    }
+
+    /// The rows of both, if they have the same columns.
+    #[expect(clippy::result_large_err, reason = "it is what `coalesce` takes")]
+    pub fn joined(mut self, next: Self) -> Result<Self, (Self, Self)> {
+        if (&self.names, &self.kinds) != (&next.names, &next.kinds) {
+            return Err((self, next));
+        }
+        self.rows.extend(next.rows);
+        Ok(self)
     }
 
     pub fn count(&self) -> usize {

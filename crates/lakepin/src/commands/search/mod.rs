@@ -3,7 +3,6 @@
 mod batch;
 mod batch_file;
 mod client;
-mod csv;
 mod csv_rows;
 mod draft;
 mod follow;
@@ -24,7 +23,7 @@ mod vector_file;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use lakepin_lake::TableName;
@@ -101,13 +100,14 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query, &args.table)?;
         let output = Output::create(args.format, args.output, args.retries, places)?;
+        let extent = batch::extent_of(&queries, args.all, &output)?;
         if let Some(name) = args.keep.as_ref().filter(|_| !queries.is_empty()) {
             batch::snapshot_of(&queries, args.all)?;
             let (queries, catalog) = (queries.values_mut().collect(), settings.connect().await?);
             keeping::keep(queries, &args.table, name, &mut client, &catalog).await?;
         }
         let (columns, is_kept) = (args.query.columns(), args.keep.is_some());
-        return batch::run(queries, args.all, is_kept, columns, client, output).await;
+        return batch::run(queries, extent, is_kept, columns, client, output).await;
     }
     let source = match &args.repeat {
         Some(file) => Some(Source::open(file, places).await?),
@@ -142,12 +142,9 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     if extent != OutputExtent::Page {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     }
-    let wants_hits = request.limit.map_or(request.select.is_some(), |hits| hits > 0)
-        || extent != OutputExtent::Page;
-    let writes_groups = request.has_aggregates() && !wants_hits && !output.has_whole_answers();
-    if writes_groups {
-        groups::refuse_fields_of_hits(&request)?;
-    }
+    let writes_groups = extent == OutputExtent::Page
+        && !output.has_whole_answers()
+        && groups::are_the_output(&request)?;
     if let Some(name) = &args.keep {
         ensure!(!output.is_repeatable() || may_be_kept(&request), exit::usage(KEEP_NEEDS_EXACT));
         let catalog = settings.connect().await?;
@@ -242,11 +239,12 @@ async fn write_groups(
     mut output: Output,
 ) -> anyhow::Result<()> {
     let mut answer = client.answer(&request).await?;
-    let aggregates = answer.aggregates.take().context("the answer has no groups")?;
-    let groups = GroupRows::new(&request, &aggregates, &answer.aggregate_types)?;
+    let groups = GroupRows::new(&request, &answer)?;
+    let count = groups.count();
     output.write_groups(&groups, &answer)?;
     output.finish()?;
-    eprint!("{}", summary::describe_groups(groups.count(), &answer)?);
+    answer.aggregates = None;
+    eprint!("{}", summary::describe_groups(count, &answer)?);
     Ok(())
 }
 

@@ -13,17 +13,17 @@ use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use clap::ValueEnum;
 use indexmap::IndexMap;
+use itertools::Itertools;
 use lakepin_lake::TableName;
-use lakepin_query::api::{AnswerBody, Hit, SearchRequest};
+use lakepin_query::api::{AnswerBody, CsvText, Hit, SearchRequest};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 
-use super::csv::CsvText;
 use super::groups::GroupRows;
 use super::places::{Destination, Places};
 use super::record::ExportRecord;
@@ -199,10 +199,12 @@ impl Output {
             ensure!(*columns == hits.schema(), exit::usage(OTHER_COLUMNS));
             match self.format.csv() {
                 Some(csv) if is_first => {
-                    csv.write_header(columns, &mut self.sink)?;
-                    csv.write_rows(&hits, &mut self.sink)?;
+                    write_csv(
+                        [csv.header(columns)].into_iter().chain(csv.rows(&hits)?),
+                        &mut self.sink,
+                    )?;
                 }
-                Some(csv) => csv.write_rows(&hits, &mut self.sink)?,
+                Some(csv) => write_csv(csv.rows(&hits)?, &mut self.sink)?,
                 None => self.write_parquet(&hits, &answer)?,
             }
             return Ok((hits.num_rows() as u64, answer));
@@ -242,7 +244,7 @@ impl Output {
                 hits.schema().index_of(field.name()).ok().context(exit::usage(lost))
             });
             let hits = hits.project(&places.collect::<anyhow::Result<Vec<_>>>()?)?;
-            csv.write_rows(&hits, &mut self.sink)?;
+            write_csv(csv.rows(&hits)?, &mut self.sink)?;
             self.sink.flush()?;
             return Ok((hits.num_rows() as u64, answer));
         }
@@ -274,6 +276,24 @@ impl Output {
             Format::Parquet => self.write_parquet(&groups.to_arrow()?, answer)?,
         }
         Ok(())
+    }
+
+    /// The same for the queries of a batch, each with its number and its answer. Gives the number of groups.
+    pub fn write_groups_of_all<'a>(
+        &mut self,
+        answers: impl Iterator<Item = (usize, &'a SearchRequest, &'a AnswerBody)>,
+    ) -> anyhow::Result<usize> {
+        let numbered = |(query, request, answer)| (to_raw_value(&query), request, answer);
+        let answers = answers.map(numbered).collect_vec();
+        let mut all = Vec::new();
+        for (query, request, answer) in &answers {
+            let query = query.as_deref().expect("a number is JSON");
+            all.push(GroupRows::new(request, answer)?.of_query(QUERY_COLUMN.to_owned(), query));
+        }
+        let tables = all.into_iter().coalesce(GroupRows::joined).collect_vec();
+        ensure!(tables.len() <= 1 || self.media_type() != ARROW_STREAM, exit::usage(OTHER_COLUMNS));
+        tables.iter().try_for_each(|groups| self.write_groups(groups, answers[0].2))?;
+        Ok(tables.iter().map(GroupRows::count).sum())
     }
 
     fn write_parquet(&mut self, hits: &RecordBatch, answer: &AnswerBody) -> anyhow::Result<()> {
@@ -355,7 +375,7 @@ pub fn from_metadata<T: DeserializeOwned>(
 }
 
 /// A row's values by column: strings bare, null as `None`, and the rest as JSON, digit for digit.
-pub fn cells(row: &[u8]) -> serde_json::Result<IndexMap<String, Option<String>>> {
+fn cells(row: &[u8]) -> serde_json::Result<IndexMap<String, Option<String>>> {
     let row: IndexMap<String, &RawValue> = serde_json::from_slice(row)?;
     let text = |json: &str| match json.starts_with(['"', 'n']) {
         true => serde_json::from_str(json),
@@ -375,6 +395,10 @@ struct QueryHit<'a> {
 fn write_line(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {
     serde_json::to_writer(&mut *out, value)?;
     writeln!(out)
+}
+
+fn write_csv(mut lines: impl Iterator<Item = Vec<String>>, out: &mut impl Write) -> io::Result<()> {
+    lines.try_for_each(|cells| writeln!(out, "{}", cells.join(",")))
 }
 
 fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
