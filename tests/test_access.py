@@ -375,6 +375,38 @@ def test_the_web_page_signs_in_and_shows_only_what_the_policy_allows(service):
         assert "code=" not in page.url and "people.reviews" not in page.content()
 
 
+def test_signing_in_has_no_dead_ends(service):
+    """B753. The mock signs in at once, so the test puts a login page before it."""
+
+    def login_page(call):
+        onward = call.request.url.replace("/authorize?", "/authorize/?")
+        call.fulfill(content_type="text/html", body=f'<a href="{onward}">Log in</a>')
+
+    def expect_the_search():
+        expect(page.locator("#summary")).to_contain_text("7 matching rows", timeout=60_000)
+        assert "code=" not in page.url
+
+    with sync_playwright() as playwright:
+        quiet = ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+        browser = playwright.chromium.launch(executable_path=program("chromium"), args=quiet)
+        page = browser.new_page()
+        page.set_default_timeout(60_000)
+        page.route(lambda url: "/authorize?" in url, login_page)
+        page.goto(f"{service.urls[0]}/#table=robots.frames&filter=frame_id+%3C+7")
+        page.get_by_role("button", name="Sign in with").click()
+        page.get_by_text("Log in").click()
+        expect_the_search()
+        page.go_back()
+        page.get_by_text("Log in").click()
+        expect_the_search()
+
+        page.goto(f"{service.urls[0]}/#table=people.reviews")
+        expect(page.get_by_role("alert")).to_contain_text("policy", timeout=60_000)
+        page.get_by_role("button", name="Use another account").click()
+        page.get_by_role("button", name="Sign in with").click()
+        assert "prompt=login" in page.get_by_text("Log in").get_attribute("href")
+
+
 @pytest.mark.parametrize(
     ("change", "cause"),
     [

@@ -2,7 +2,7 @@
 // whole query, so that links, Back and Reload all work alike.
 
 import { UNHELD, asLinked, fromAddress, tableInAddress, tagInAddress, toAddress } from "./address.js";
-import { describeTag, search } from "./api.js";
+import { Refusal, describeTag, hasToken, search } from "./api.js";
 import { showChosen } from "./chosen.js";
 import { find, keepingFocus } from "./dom.js";
 import { fromForm, refreshSnapshots, toForm } from "./form.js";
@@ -11,7 +11,7 @@ import { clearProblem, showProblem } from "./problem.js";
 import { NO_VECTOR } from "./request.js";
 import { Result } from "./result.js";
 import { followTables, showStatus, tableNamed } from "./status.js";
-import { currentToken } from "./token.js";
+import { changeAccount, currentToken } from "./token.js";
 import { hideResult, noteNewest, showColumns, showResult } from "./view.js";
 
 const REMEMBERED_RESULTS = 20;
@@ -27,7 +27,9 @@ function go(table, query) {
   const address = toAddress(table, query);
   history[address === location.hash ? "replaceState" : "pushState"](null, "", address);
   load().then(() => {
-    for (const part of [find("#summary"), find(":focus")])
+    // Without hits, what matters most is the reason.
+    const reason = find("#hits > li") ? null : find("#progress");
+    for (const part of [find("#summary"), find(":focus"), reason])
       part?.scrollIntoView({ block: "nearest" });
   });
 }
@@ -50,7 +52,7 @@ async function load() {
   } catch (error) {
     if (signal.aborted) return;
     hideResult();
-    showProblem(error, { retry: load, newest: searchNewest });
+    showProblem(error, { retry: load, newest: searchNewest, account: changeAccount });
   }
   setBusy(false);
 }
@@ -89,6 +91,9 @@ function servedTable() {
   if (hasTable) return table;
   find("#query").hidden = true;
   if (table) throw new Error(table.error ?? `${table.name} is still being indexed.`);
+  // A node lists only the tables that the token may search.
+  const message = "the policy does not let this account search it, or there is no such indexed table";
+  if (hasToken()) throw new Refusal({ code: "forbidden", message });
   throw new Error("There is no such indexed table. `lakepin index create` declares one.");
 }
 

@@ -76,7 +76,7 @@ export function toForm(table, query) {
   fields.vector.title = encoder ? "" : "To search by a sentence or a picture, the nodes need an encoder.";
   for (const name of FIELDS) fields[name].value = query[name];
   for (const name of FLAGS) fields[name].checked = query[name];
-  find("#further").open ||= Boolean(query.since || query.join);
+  find("#further").open ||= Boolean(query.since || query.since_key || query.join || query.joined);
   find("#clips").open ||= hasClips(query);
   offerOrders();
   for (const [box, text] of unsent) box.value = text;

@@ -9,6 +9,8 @@ import { marked } from "./words.js";
 
 /** How each format's first bytes read in base64. SVG is left out, since it is a document. */
 const PICTURE_FORMATS = { iVBORw0KGgo: "png", "/9j/": "jpeg", R0lGOD: "gif", UklGR: "webp" };
+/** On an older snapshot, the name of a binary column may stand for text. */
+const isBase64 = (value) => typeof value === "string" && /^[\w+/]+=*$/.test(value);
 const SHARP_BELOW_PIXELS = 128;
 const MAX_FIELD_CHARS = 2000;
 /** For each kind of score, its label and its meaning. */
@@ -37,8 +39,8 @@ export function card(result, hit, actions) {
         texts.push(element("p", { title: column, dir: "auto" }, parts));
       }
     } else {
-      const isBytes = typeOf(table, column) === "binary" && value;
-      others.push(field(column, isBytes ? bytes(atob(value).length) : value));
+      const isBytes = typeOf(table, column) === "binary" && isBase64(value);
+      others.push(field(column, isBytes ? bytes(Math.floor(value.replaceAll("=", "").length * 0.75)) : value));
     }
   }
   const video = videoIn(table, hit.row);
@@ -56,7 +58,7 @@ export function card(result, hit, actions) {
       hit.score !== null && score(result, hit),
       hit.clip && element("span", { className: "score" }, `${hit.clip.start} to ${hit.clip.end}`),
       play,
-      table.index.vector.length > 0 && buttons(result, hit, actions),
+      result.takesExamples && buttons(result, hit, actions),
     ),
   );
 }

@@ -20,7 +20,9 @@ const BOXES = [
   [/^since/, "since", "New since"],
   [/^clips\.by/, "clips_by", "One clip per"],
   [/^clips\.order/, "clips_order", "Time of a row"],
+  [/^clips\.within/, "within", "Longest clip"],
   [/^clips/, "steps", "Steps of a clip"],
+  [/^joined/, "joined", "Joined fields"],
   [/^join/, "join", "Join"],
   [/^snapshot/, "snapshot", "Snapshot"],
   [/^select/, null, "Columns"],
@@ -32,7 +34,9 @@ const CODES = {
   snapshot_abandoned: ["That snapshot was rolled back", "newest"],
   snapshot_expired: ["That snapshot is gone", "newest"],
   broken_link: ["The link is incomplete", "newest"],
+  forbidden: ["No access to the table", "account"],
   too_large: ["The answer is too large"],
+  type_mismatch: ["A file of the table cannot be read"],
   corrupt_file: ["A file of the table is damaged"],
   archived_file: ["A file of the table is archived"],
   overloaded: ["The service is busy", "retry"],
@@ -44,9 +48,13 @@ const CODES = {
   deadline_exceeded: ["The search took too long", "retry"],
   unreachable: ["No answer", "retry"],
 };
-const REMEDIES = { retry: "Try again", newest: "Search the newest snapshot" };
-/** The Snapshot box takes whatever is no id and no time for a tag's name. */
-const NO_SUCH_TAG = /^the table has no tag or branch/;
+const REMEDIES = {
+  retry: "Try again",
+  newest: "Search the newest snapshot",
+  account: "Use another account",
+};
+/** A box for a snapshot takes whatever is no id and no time for a tag's name. */
+const NO_SUCH_TAG = /^(since\.snapshot: )?the table has no tag or branch/;
 const TIME_HINT = ". For a time, write its date, such as 2027-01-31 12:00";
 const GAP_PX = 8;
 
@@ -64,6 +72,7 @@ export function showProblem(error, remedies = {}) {
   const { activeElement } = document;
   if (activeElement === document.body || !activeElement.checkVisibility())
     (button || problem).focus();
+  box?.closest?.("details")?.toggleAttribute("open", true);
   if (!box?.checkVisibility?.()) return;
   box.setAttribute("aria-invalid", "true");
   box.setAttribute("aria-describedby", problem.id);
@@ -85,9 +94,12 @@ function understand({ code, message: whole }) {
   // That is a place in the request, which the user does not see.
   const plain = whole.replace(/ at line \d+ column \d+$/, "");
   const message = NO_SUCH_TAG.test(plain) ? plain + TIME_HINT : plain;
-  const [meaning, remedy] = CODES[code] ?? [];
+  const [meaning, usual] = CODES[code] ?? [];
   const [, part = "", rest] = message.match(/^([\w.[\]]+): (.*)$/s) ?? [];
   const [, name, label] = BOXES.find(([pattern]) => pattern.test(part)) ?? [];
+  // The newest snapshot needs the same earlier one, and the same table to join.
+  const staysWrong = name === "since" || (name === "join" && code === "not_found");
+  const remedy = usual === "newest" && staysWrong ? undefined : usual;
   const boxName = name ?? (remedy === "newest" && "snapshot");
   const box = boxName && find("#query").elements[boxName];
   return { heading: label ?? meaning, cause: label ? rest : message, box, remedy };

@@ -50,9 +50,9 @@ export function toRequest(table, query) {
     [order === "fusion" ? "rank" : "order_by"]: order,
     weights: order === "fusion" && query.text_weight && { text: weight() },
     snapshot: snapshotChoice(table, query.snapshot),
+    clips: hasClips(query) && clipsPart(query),
     since: query.since && sincePart(table, query),
     join: query.join && joinPart(query.join),
-    clips: hasClips(query) && clipsPart(query),
     side_snapshots: fromLink(query.sides),
     reading: readingOf(query),
     now: query.now,
@@ -101,11 +101,28 @@ function sincePart(table, { since, since_key }) {
 }
 
 /** Semicolons outside quotes part the steps. */
-function clipsPart({ steps, within, clips_by, clips_order }) {
+function clipsPart(query) {
+  const { steps, within, clips_by, clips_order, vector } = query;
   const filters = steps.match(/(?:'[^']*'|"[^"]*"|[^;])+/g) ?? [];
   const trimmed = filters.map((step) => step.trim()).filter(Boolean);
-  if (!clips_by) throw mistake("clips.by: name the columns that a clip's rows share");
-  if (!clips_order) throw mistake("clips.order: name the column in which they follow each other");
+  const source = query.prompt || query.image ? "vector.prompt" : "vector";
+  const hasOneFilter = examplesOf(query).length === 1 && !isValues(vector) && query.unlike.length === 0;
+  const rules = [
+    [!clips_by, "clips.by: name the columns that a clip's rows share"],
+    [!clips_order, "clips.order: name the column in which they follow each other"],
+    [!steps && !hasVector(query), "clips.steps: give steps, or an example's rows under Similar to"],
+    [steps && hasVector(query), `${source}: fill either this or Steps of a clip, but not both`],
+    [steps && (trimmed.length < 2 || trimmed.length > 4), "clips.steps: give two to four, with semicolons between them"],
+    [steps && !within, "clips.within: say how long a clip may be, such as 3s for a time or 90 for a number"],
+    [!steps && !hasOneFilter, `${source}: clips need one filter under Similar to, which picks the example's rows`],
+    [!steps && within, "clips.within: clear it, since each clip is as long as the example"],
+    [query.max_distance, "vector.max_distance: clear it, since an example finds only the best clips"],
+    [query.distinct_by, "distinct_by: choose “row”, since One clip per does this for clips"],
+    [query.order, "order_by: choose the first, since clips have an order of their own"],
+    [query.since, "since: clear it, since a new clip may have old rows"],
+  ];
+  const [, broken] = rules.find(([isBroken]) => isBroken) ?? [];
+  if (broken) throw mistake(broken);
   return present({ by: listed(clips_by), order: clips_order, steps: steps && trimmed, within });
 }
 
@@ -116,7 +133,7 @@ function joinPart(text) {
   return { [alias.trim()]: { table: table.trim(), on: listed(key) } };
 }
 
-const listed = (names) => (names ? names.split(",").map((name) => name.trim()) : []);
+const listed = (names) => names.split(",").map((name) => name.trim()).filter(Boolean);
 
 /** What is no known tag and looks like a date or a time of day is left to the node to read as a time. */
 function snapshotChoice(table, text) {

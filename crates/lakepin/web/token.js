@@ -16,7 +16,11 @@ export const typedBeforeSignIn = JSON.parse(sessionStorage.getItem(SIGN_IN))?.ty
 
 let signInFailure = await finishSignIn();
 
-export async function askForToken(complaint) {
+/** The provider is told to ask, or it would sign the same account in at once. */
+export const changeAccount = () => askForToken(undefined, { prompt: "login" });
+
+/** `wishes` are further parameters for the provider. */
+export async function askForToken(complaint, wishes = {}) {
   const dialog = find("#token");
   const closed = new Promise((done) => dialog.addEventListener("close", done, { once: true }));
   if (!dialog.open) {
@@ -24,7 +28,7 @@ export async function askForToken(complaint) {
     dialog.querySelector("p").textContent = signInFailure || complaint || usual;
     signInFailure = null;
     dialog.showModal();
-    offerSignIn(dialog, find("#sign-in"));
+    offerSignIn(dialog, find("#sign-in"), wishes);
   }
   await closed;
   // A header takes bytes, each as one character.
@@ -34,18 +38,20 @@ export async function askForToken(complaint) {
 }
 
 /** Shows the button if the node has an identity provider. */
-async function offerSignIn(dialog, button) {
+async function offerSignIn(dialog, button, wishes) {
   const { url, state, verifier, error } = await post("web/sign-in", { redirect_uri });
   button.hidden = !url;
   if (error && error.code !== "not_found" && dialog.open) {
     dialog.querySelector("p").textContent = `Signing in has to wait: ${error.message}`;
-    setTimeout(offerSignIn, RETRY_MS, dialog, button);
+    setTimeout(offerSignIn, RETRY_MS, dialog, button, wishes);
   }
   button.onclick = () => {
     const typed = [...document.querySelectorAll("#query .unsent")].map((it) => [it.name, it.value]);
     const started = { state, verifier, hash: location.hash, typed };
     sessionStorage.setItem(SIGN_IN, JSON.stringify(started));
-    location.assign(url);
+    const provider = new URL(url);
+    for (const wish of Object.entries(wishes)) provider.searchParams.set(...wish);
+    location.assign(provider);
   };
 }
 
@@ -53,9 +59,11 @@ async function offerSignIn(dialog, button) {
 async function finishSignIn() {
   const reply = new URLSearchParams(location.search);
   const started = JSON.parse(sessionStorage.getItem(SIGN_IN));
-  if (!started || reply.get("state") !== started.state) return null;
-  sessionStorage.removeItem(SIGN_IN);
-  history.replaceState(null, "", redirect_uri + started.hash);
+  if (!reply.has("state")) return null;
+  history.replaceState(null, "", redirect_uri + (started?.hash ?? location.hash));
+  if (reply.get("state") !== started?.state) return null;
+  // Back leads to the provider's page, from which the same sign-in may return again.
+  sessionStorage.setItem(SIGN_IN, JSON.stringify({ ...started, typed: [] }));
   if (reply.has("error")) return reply.get("error_description") || reply.get("error");
   const [code, verifier] = [reply.get("code"), started.verifier];
   const { token, error } = await post("web/token", { redirect_uri, code, verifier });

@@ -3,7 +3,7 @@
 import { typeOf } from "./sql.js";
 
 const VIDEO_FILE = /\.(mp4|m4v|mov|webm|mkv|ogv)$/i;
-const TIME_NAME = /^(video[_.])?(timestamp|time|offset|seconds|t)(_s|_sec|_seconds|_ms)?$/i;
+const TIME_NAME = /^(video[_.])?(timestamp|time|offset|seconds)(_s|_sec|_seconds|_ms)?$/i;
 const FRAME_NAME = /^frame(_index|_number)?$/i;
 const RATE_NAME = /^(video[_.])?(fps|frame_rate)$/i;
 /** A larger number is a time since 1970, and not one within a video. */
@@ -41,10 +41,8 @@ export function videoIn(table, row) {
 
 /** The time that some named values give: as such, or as a frame's number and a frame rate. */
 function secondsIn(values) {
-  const named = (pattern) =>
-    values.find(([name, value]) => pattern.test(name) && value !== null) ?? [];
-  const [name = "", time] = named(TIME_NAME);
-  const byFrame = Number(named(FRAME_NAME)[1]) / Number(named(RATE_NAME)[1]);
-  const byTime = Number(time) / (/_ms$/i.test(name) ? 1000 : 1);
-  return [byTime, byFrame].find((seconds) => seconds >= 0 && seconds < MAX_SECONDS);
+  const named = (pattern) => values.filter(([name, value]) => pattern.test(name) && value !== null);
+  const times = named(TIME_NAME).map(([name, time]) => Number(time) / (/_ms$/i.test(name) ? 1000 : 1));
+  const byFrame = Number(named(FRAME_NAME)[0]?.[1]) / Number(named(RATE_NAME)[0]?.[1]);
+  return [...times, byFrame].find((seconds) => seconds >= 0 && seconds < MAX_SECONDS);
 }

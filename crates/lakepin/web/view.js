@@ -110,14 +110,16 @@ export function hideResult() {
   find("main").hidden = true;
 }
 
-/** Offers the newest snapshot once that is not the one on show. */
+/** Offers the newest snapshot once that is not the one on show, of its table or of another that it read. */
 export function noteNewest() {
   if (!shown) return;
-  const newest = tableNamed(shown.table.name)?.snapshot;
-  // Format 1 has no sequence numbers, and a rollback goes back to a lower one.
-  const isLater =
-    isReportedSince(shown.arrivedAt) || newest?.sequence_number > shown.snapshot?.sequence_number;
-  find("#newest").hidden = !newest || newest.id === shown.snapshot?.id || !isLater;
+  const hasNewer = ([name, read]) => {
+    const newest = tableNamed(name)?.snapshot;
+    // Format 1 has no sequence numbers, and a rollback goes back to a lower one.
+    const isLater = isReportedSince(shown.arrivedAt) || newest?.sequence_number > read?.sequence_number;
+    return newest && newest.id !== read?.id && isLater;
+  };
+  find("#newest").hidden = ![[shown.table.name, shown.snapshot], ...shown.sides].some(hasNewer);
   showKeep();
   shown.tryTags(tagsOn(shown)).then(showKeep);
 }
@@ -165,10 +167,10 @@ function showProgress({ table, query, hits, total, next_cursor, truncated }) {
   find("#more").hidden = !next_cursor;
 }
 
-function showMarks({ table }) {
+function showMarks({ table, takesExamples }) {
   const count = (kind) => number(markedAs(table, kind).length);
   find("#marks p").textContent = `${count("like")} marked like, ${count("unlike")} unlike`;
-  find("#marks").hidden = marksOf(table).size === 0;
+  find("#marks").hidden = !takesExamples || marksOf(table).size === 0;
 }
 
 /** On a narrow screen the facets lie above the hits, so they are open only while they are in use. */

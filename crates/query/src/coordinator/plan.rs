@@ -328,7 +328,8 @@ impl<'a> Names<'a> {
             column_type(self.schema, order).ok_or_else(|| bad("clips.order", "it has no type"))?;
         lakepin_sql::check_has_distances(&kind).map_err(|cause| bad("clips.order", cause))?;
         let Some(within) = within else { return Ok(ClipPlan { by, order, kind, steps: None }) };
-        let within = lakepin_sql::reach(within, &kind).map_err(|cause| bad("clips", cause))?;
+        let within =
+            lakepin_sql::reach(within, &kind).map_err(|cause| bad("clips.within", cause))?;
         let step = |(index, sql): (usize, &String)| {
             lakepin_sql::predicate_at(sql, self.schema, &self.columns.filters, self.context)
                 .map_err(|cause| bad(&format!("clips.steps[{index}]"), cause))
