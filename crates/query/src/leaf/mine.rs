@@ -167,11 +167,11 @@ fn for_each_clipped(
         };
         let clips = &of_keys[at as usize].1;
         let reaching = &clips[clips.partition_point(|clip| clip.furthest < *value)..];
-        let begun = reaching.iter().take_while(|clip| clip.range.start() <= value);
+        let begun = reaching.iter().take_while(|clip| clip.start <= *value);
         for clip in
             begun.filter(|clip| clip.holds(*value, *reaches)).take(CLIPPED_ROWS + 1 - visited)
         {
-            visit((row, clip.number, value.abs_diff(*clip.range.start())));
+            visit((row, clip.number, value.abs_diff(clip.start)));
             visited += 1;
         }
     });

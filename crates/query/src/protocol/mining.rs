@@ -1,7 +1,7 @@
 //! What the coordinator of `mine` asks of the segments, and what they answer.
 
 use std::cmp::Ordering;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -77,17 +77,17 @@ pub struct Clips {
     pub order: i32,
     /// How far a clip reaches back from its first hit and ahead from its last, if at all.
     pub reaches: [Option<ValueReach>; 2],
-    /// By ascending key. The ranges of one key ascend by their starts.
+    /// By ascending key. The clips of one key ascend by their starts.
     pub of_keys: Vec<(Key, Vec<Clip>)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Clip {
-    /// From the least to the greatest key that it may hold.
-    pub range: RangeInclusive<i128>,
+    /// The least key that it may hold.
+    pub start: i128,
     /// The keys of its first and its last hit.
     pub hits: [i128; 2],
-    /// The greatest end of its range and the earlier ones.
+    /// The greatest key that it or an earlier one may hold.
     pub furthest: i128,
     pub number: u32,
 }
@@ -108,7 +108,6 @@ impl Clip {
     pub fn holds(&self, key: i128, [back, ahead]: [Option<ValueReach>; 2]) -> bool {
         let [first, last] = self.hits;
         match key {
-            _ if !self.range.contains(&key) => false,
             _ if key < first => back.is_some_and(|it| it.reaches(first, key)),
             _ if key > last => ahead.is_some_and(|it| it.reaches(last, key)),
             _ => true,

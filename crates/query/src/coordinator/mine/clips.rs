@@ -1,6 +1,5 @@
 //! `window`: the rows around each hit. Each window is a *clip*, or those that overlap make one.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -29,7 +28,6 @@ const LISTED_AT_ONCE: usize = 1 << 21;
 struct HitWindow {
     /// All windows with one key share it.
     by: Arc<Key>,
-    range: RangeInclusive<i128>,
     /// As in a [`Clip`].
     hits: [i128; 2],
     rank: u32,
@@ -46,9 +44,10 @@ struct Merged {
 /// The rows of the clips around `hits`, clip by clip.
 pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -> Result<Harvest> {
     let admission = &steps.query.dispatch.node.admission;
-    let _memory = admission.reserve(Use::Mined, 2 * hits.len() * size_of::<HitWindow>())?;
+    let _memory =
+        admission.reserve(Use::Mined, hits.len() * (size_of::<HitWindow>() + size_of::<Clip>()))?;
     let (windows, _keys_memory) = windows(steps, plan, &hits).await?;
-    let Merged { of_keys, alone } = merged(windows, hits.len(), plan.merges);
+    let Merged { of_keys, alone } = merged(windows, hits.len(), plan);
     let (mut rounds, mut total) = (Vec::new(), alone.len());
     for of_keys in
         lots(of_keys, NAMED_AT_ONCE, |(key, clips)| clips.len() + key.text_len() / BYTES_A_NAME)
@@ -106,8 +105,7 @@ async fn windows(
             });
             windows.extend(rows.into_iter().filter_map(|(row, order)| {
                 let Key::Number(own) = order else { return None };
-                let (range, rank) = (plan.around(own)?, *ranks.get(&row)?);
-                Some(HitWindow { by: by.clone(), range, hits: [own; 2], rank })
+                Some(HitWindow { by: by.clone(), hits: [own; 2], rank: *ranks.get(&row)? })
             }));
             keys.insert(by);
         }
@@ -118,15 +116,16 @@ async fn windows(
     Ok((windows, memory.finish()?))
 }
 
-fn merged(mut windows: Vec<HitWindow>, hits: usize, merges: bool) -> Merged {
+fn merged(mut windows: Vec<HitWindow>, hits: usize, plan: &WindowPlan) -> Merged {
     let mut is_alone = vec![true; hits];
     windows.iter().for_each(|window| is_alone[window.rank as usize] = false);
-    windows.sort_unstable_by(|a, b| (&a.by, a.range.start()).cmp(&(&b.by, b.range.start())));
+    windows.sort_unstable_by(|a, b| (&a.by, a.hits).cmp(&(&b.by, b.hits)));
     windows.dedup_by(|next, clip| {
-        let overlaps = merges && next.by == clip.by && next.range.start() <= clip.range.end();
+        let overlaps = plan.merges
+            && next.by == clip.by
+            && plan.bounds(next.hits)[0] <= plan.bounds(clip.hits)[1];
         if overlaps {
-            clip.range = *clip.range.start()..=*clip.range.end().max(next.range.end());
-            clip.hits = [clip.hits[0].min(next.hits[0]), clip.hits[1].max(next.hits[1])];
+            clip.hits[1] = next.hits[1];
             clip.rank = clip.rank.min(next.rank);
         }
         overlaps
@@ -135,13 +134,17 @@ fn merged(mut windows: Vec<HitWindow>, hits: usize, merges: bool) -> Merged {
     let leaders =
         windows.iter().map(|clip| clip.rank).chain(alone.clone()).sorted_unstable().collect_vec();
     let number = |rank| leaders.partition_point(|other| *other < rank) as u32;
-    let of_keys = windows.chunk_by(|a, b| a.by == b.by).map(|clips| {
-        let mut furthest = i128::MIN;
-        let clip = |it: &HitWindow| {
-            furthest = furthest.max(*it.range.end());
-            Clip { range: it.range.clone(), hits: it.hits, furthest, number: number(it.rank) }
+    let of_keys = windows.chunk_by(|a, b| a.by == b.by).map(|windows| {
+        let clip = |&HitWindow { hits, rank, .. }: &HitWindow| {
+            let [start, furthest] = plan.bounds(hits);
+            Clip { start, hits, furthest, number: number(rank) }
         };
-        (Key::clone(&clips[0].by), clips.iter().map(clip).collect())
+        // A float reaches further than a double beside it.
+        let mut clips = windows.iter().map(clip).collect_vec();
+        clips.sort_unstable_by_key(|clip| clip.start);
+        (1..clips.len())
+            .for_each(|at| clips[at].furthest = clips[at].furthest.max(clips[at - 1].furthest));
+        (Key::clone(&windows[0].by), clips)
     });
     Merged {
         of_keys: of_keys.collect(),
@@ -156,6 +159,8 @@ fn rows_with_keys(Clips { by, of_keys, .. }: &Clips) -> Matching {
 
 #[cfg(test)]
 mod tests {
+    use lakepin_segment::filter::ValueReach;
+
     use super::*;
 
     #[test]
@@ -163,20 +168,21 @@ mod tests {
         let hits = [(7, 12, 3), (7, 22, 0), (5, 14, 4), (7, 16, 2), (7, 27, 5)];
         let windows = hits.map(|(by, at, rank)| HitWindow {
             by: Key::Number(by).into(),
-            range: at - 2..=at + 2,
             hits: [at; 2],
             rank,
         });
-        let clip = |range: RangeInclusive<i128>, number| Clip {
-            hits: [range.start() + 2, range.end() - 2],
-            furthest: *range.end(),
-            range,
+        let reaches = [Some(ValueReach::Whole(2)); 2];
+        let plan = WindowPlan { by: 1, order: 2, reaches, merges: true };
+        let clip = |hits: [i128; 2], number| Clip {
+            start: hits[0] - 2,
+            hits,
+            furthest: hits[1] + 2,
             number,
         };
         let of_keys = vec![
-            (Key::Number(5), vec![clip(12..=16, 3)]),
-            (Key::Number(7), vec![clip(10..=18, 2), clip(20..=24, 0), clip(25..=29, 4)]),
+            (Key::Number(5), vec![clip([14, 14], 3)]),
+            (Key::Number(7), vec![clip([12, 16], 2), clip([22, 22], 0), clip([27, 27], 4)]),
         ];
-        assert_eq!(merged(windows.into(), 6, true), Merged { of_keys, alone: vec![(1, 1)] });
+        assert_eq!(merged(windows.into(), 6, &plan), Merged { of_keys, alone: vec![(1, 1)] });
     }
 }

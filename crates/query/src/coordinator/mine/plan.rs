@@ -1,7 +1,5 @@
 //! Checks what `mine` adds to a search, and binds its names to fields.
 
-use std::ops::RangeInclusive;
-
 use lakepin_segment::filter::{Key, ValueReach, check_single_valued, column_type, resolve_indexed};
 use lakepin_segment::vector::Metric;
 use lakepin_separation::Separation;
@@ -97,12 +95,10 @@ impl WindowPlan {
         })
     }
 
-    /// From the least to the greatest key of `order` in the window of a hit that has its `own`.
-    pub fn around(&self, own: i128) -> Option<RangeInclusive<i128>> {
-        let key = &Key::Number(own);
-        let [back, ahead] =
-            self.reaches.map(|reach| reach.map_or(Some(own..=own), |it| it.around(key)));
-        Some(*back?.start()..=*ahead?.end())
+    /// The least and the greatest key of `order` in a clip whose first and last `hits` have these.
+    pub fn bounds(&self, hits: [i128; 2]) -> [i128; 2] {
+        let around = |side: usize| self.reaches[side]?.around(&Key::Number(hits[side]));
+        [around(0).map_or(hits[0], |it| *it.start()), around(1).map_or(hits[1], |it| *it.end())]
     }
 }
 
