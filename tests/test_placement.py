@@ -76,6 +76,39 @@ def test_the_index_leaves_the_store_once_and_a_lost_zone_leaves_a_copy_of_it(lak
         assert read_by_a_query(service, table, 1) == 0
 
 
+def await_copies(service, nodes):
+    service.await_ready(*nodes)
+    eventually(lambda: all(metrics(service, node).get(COPIED) for node in nodes))
+    eventually(lambda: service.total("lakepin_missing_bytes", nodes) == 0)
+
+
+def test_each_zone_holds_a_copy_so_nothing_is_copied_or_read_cold_when_two_are_lost(lake, table):
+    """H454."""
+    with Zoned(lake, nodes=6, indexers=0) as service:
+        await_copies(service, range(6))
+        eventually(lambda: service.status(table)["copies"] == 3)
+        left = [1, 2, 4, 5]
+        eventually(lambda: service.total(FROM_PEERS, range(6)) > 1.7 * table.served_bytes)
+        before = [service.total(name, left) for name in (COPIED, FROM_PEERS)]
+        for node in 0, 3:
+            service.wipe(node)
+        eventually(lambda: service.total(MEMBERS, left) == 16)
+        assert [read_by_a_query(service, table, node) for node in left * 5] == [0] * 20
+        after = [service.total(name, left) for name in (COPIED, FROM_PEERS)]
+        assert after == pytest.approx(before, abs=0.1 * table.served_bytes)
+        for node in 1, 4:
+            service.wipe(node)
+        assert read_by_a_query(service, table, 2) == 0
+
+
+def test_zones_without_room_for_a_copy_each_keep_two_and_say_what_they_lack(lake, table):
+    with Zoned(lake, indexers=0, disk=str(table.index_bytes)) as service:
+        await_copies(service, range(3))
+        status = service.status(table)
+        assert status["copies"] == 2
+        assert 0.5 < status["third_copy_lacks_bytes"] / table.index_bytes < 2
+
+
 def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, table):
     with Zoned(lake, indexers=0) as service:
         service.await_ready()

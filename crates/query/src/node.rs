@@ -8,10 +8,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::Patience;
-use lakepin_cluster::{Cluster, Handler, NodeCache};
+use lakepin_cluster::{Cluster, Handler, LifeStage, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
-use lakepin_serving::residency::BUSY_FROM;
+use lakepin_serving::residency::{BUSY_FROM, SendPace};
 use lakepin_serving::routing::Router;
 use parking_lot::Mutex;
 
@@ -25,7 +25,7 @@ use crate::failure::{Failure, Result};
 use crate::follow::FollowedTables;
 use crate::key_lists::KeyLists;
 use crate::leaf::Searcher;
-use crate::mount::PartKind;
+use crate::mount::{COPY_CHUNK_BYTES, PartKind, home_id};
 use crate::parking::Parking;
 use crate::protocol::{Call, Stock};
 use crate::residency::{Need, Residency, chunk_for_peer};
@@ -39,7 +39,8 @@ pub struct Node {
     pub(crate) admission: Arc<Admission>,
     pub(crate) books: Arc<Books>,
     pub(crate) peers: Peers,
-    pub(crate) router: Mutex<Router>,
+    pub(crate) router: Arc<Mutex<Router>>,
+    chunk_pace: Mutex<SendPace>,
     searcher: Searcher,
     pub(crate) recall: RecallSampler,
     pub(crate) parking: Parking,
@@ -67,7 +68,8 @@ impl Node {
             books: Books::start(),
             tables: FollowedTables::start(catalog, peers.clone(), cache.clone(), residency),
             peers,
-            router: Mutex::new(Router::new(cluster.me(), Instant::now())),
+            router: Arc::new(Mutex::new(Router::new(cluster.me(), Instant::now()))),
+            chunk_pace: Mutex::default(),
             cluster,
             cache,
             recall: RecallSampler::default(),
@@ -114,9 +116,18 @@ impl Node {
         self.admission.cores.compute(is_brief, compute).await
     }
 
-    fn keeps_queries_waiting(&self) -> bool {
-        self.admission.wait_for_core() >= BUSY_FROM
+    /// Waits until the node may send so many `bytes` of a copy, if it keeps queries waiting.
+    async fn turn_to_send(&self, bytes: u64) -> Result<()> {
+        if self.admission.wait_for_core() >= BUSY_FROM
             && self.tables.all().iter().any(|table| table.share.is_relied_on())
+        {
+            let (bytes, cores) = (bytes.min(COPY_CHUNK_BYTES), self.cluster.size().cores);
+            let is_joining = self.cluster.stage() == LifeStage::Joining;
+            let at = self.chunk_pace.lock().take(bytes, cores, is_joining, Instant::now());
+            let refusal = || ErrorCode::Overloaded.because("the node is too busy to send copies");
+            tokio::time::sleep_until(at.ok_or_else(refusal)?.into()).await;
+        }
+        Ok(())
     }
 
     async fn answer(self: &Arc<Self>, call: Call, spare: Vec<u32>) -> Result<Bytes> {
@@ -158,10 +169,17 @@ impl Node {
                 let unopened = if self.tables.is_stuck() { Stock::Lacking } else { Stock::Coming };
                 Ok(reply(table.map_or(unopened, |table| table.share.stock_of(object))))
             }
-            Call::Chunk { .. } if self.keeps_queries_waiting() => {
-                Err(ErrorCode::Overloaded.because("the node is too busy to send copies").into())
+            Call::Copies { mut items, replica_of } => {
+                let tables = self.tables.all();
+                let called = tables.iter().filter(|it| replica_of == Some(home_id(&it.name)));
+                called.for_each(|table| table.share.note_called_as_replica());
+                items.retain(|item| tables.iter().any(|table| table.share.holds(*item)));
+                Ok(reply(items))
             }
-            Call::Chunk { object, range } => Ok(chunk_for_peer(&self.cache, object, range).await),
+            Call::Chunk { object, range } => {
+                self.turn_to_send(range.end.saturating_sub(range.start)).await?;
+                Ok(chunk_for_peer(&self.cache, object, range).await)
+            }
             Call::KeyPage { list, number } => Ok(reply(self.key_lists.page(list, number)?)),
             Call::ReadsStore { table } => {
                 Ok(reply(self.tables.table_for_peer(&table).await?.probe.can_read_store().await))

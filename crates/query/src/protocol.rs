@@ -55,6 +55,9 @@ pub enum Call {
     Relay { table: Arc<str>, object: ObjectRef, base: Option<ObjectRef> },
     /// What the node has of an object, as a [`Stock`].
     Holds { table: Arc<str>, object: ObjectRef },
+    /// Those of some routed `items` that the node can answer for without the store, as a `Vec<ObjectId>`.
+    /// The caller's load may call for it as a replica of a table.
+    Copies { items: Vec<ObjectId>, replica_of: Option<ObjectId> },
     /// The bytes in a `range` of an object, if the node's disk has them.
     Chunk { object: ObjectId, range: Range<u64> },
     /// Whether the node can read the table's store.

@@ -8,8 +8,10 @@
 //! - [`residency`] says what a node holds in memory and on its disk.
 
 pub mod admission;
+
 mod owners;
 pub mod placement;
 pub mod residency;
 pub mod routing;
+mod sides;
 pub mod spread;

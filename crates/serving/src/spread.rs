@@ -12,14 +12,20 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{Capacity, LifeStage, Members, NodeId, Profile};
 
+use crate::owners::{LEAST_OWNERS, MOST_OWNERS};
+use crate::sides::Sides;
+
 /// A home has at least so many nodes. They bear a sudden load while the groups are still cold.
 const LEAST_WIDTH: usize = 16;
-/// A home's disks hold this many times the index: two copies, also when a third of them is lost.
-const DISKS_PER_INDEX: u64 = 3;
-/// Two copies and their narrow columns take at least this many times the index.
-const DISKS_FOR_TURNS: f64 = 2.2;
-/// The index is at most this many times its memory caches, as it is under the reference conditions.
-const INDEX_PER_MEMORY: u64 = 2;
+/// For each copy, a home has disks of this many times the index. A node also holds its stripes and its
+/// rows' narrow columns, and the parts that merges are about to replace.
+const DISK_PER_COPY: f64 = 2.0;
+/// Disks of this many times the index are sure to hold a copy, so a zone that has them takes one of its own.
+const DISK_FOR_A_COPY: f64 = 1.4;
+/// Owners take turns if the disks have this many times the index for each copy.
+const DISK_FOR_TURNS: f64 = 1.1;
+/// For each copy, a home has memory caches of this many times the index, as under the reference conditions.
+const MEMORY_PER_COPY: f64 = 0.25;
 /// Queries are spread over so many groups that they keep this share of their cores busy.
 const BUSY_SHARE: f64 = 0.25;
 
@@ -36,7 +42,18 @@ pub struct Spread {
     home_cores: f64,
     /// Those of the index that it was made for.
     bytes: u64,
-    holds_two_copies: bool,
+    sides: Sides,
+    room: Room,
+}
+
+/// How well the disks of a home hold two copies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Room {
+    /// They do not, so the first owners answer alone.
+    Lacking,
+    /// The owners take turns, but some parts have one copy.
+    Tight,
+    Ample,
 }
 
 impl Spread {
@@ -48,25 +65,29 @@ impl Spread {
         known: Option<Arc<Self>>,
     ) -> Arc<Self> {
         let order = in_turns_of_zones(members, table);
+        let is_on_members = |it: &Arc<Self>| Arc::ptr_eq(&it.members, members);
         let (home, others) = order.split_at(width(members, &order, bytes));
-        let disk_mib = home.iter().map(|it| f64::from(members.profile(*it).size.disk_mib));
-        let holds_two_copies = disk_mib.sum::<f64>() > DISKS_FOR_TURNS * (bytes >> 20) as f64;
         let holds = |it: &Arc<Self>| {
-            Arc::ptr_eq(&it.members, members)
-                && (it.width(), it.holds_two_copies) == (home.len(), holds_two_copies)
+            let (sides, room) = divide(&it.home, bytes);
+            it.width() == home.len() && (&it.sides, it.room) == (&sides, room)
         };
-        let new =
-            || Arc::new(Self { holds_two_copies, bytes, ..Self::of(members, table, home, others) });
-        known.filter(holds).unwrap_or_else(new)
+        let new = || Arc::new(Self::of(members, table, bytes, home, others));
+        known.filter(is_on_members).filter(holds).unwrap_or_else(new)
     }
 
-    /// A home of all the `members`.
+    /// A home of all the `members`, for a table that takes no room.
     pub fn whole(members: &Arc<Members>) -> Arc<Self> {
         let all = (0..members.nodes().len()).collect_vec();
-        Arc::new(Self::of(members, ObjectId::derived(()), &all, &[]))
+        Arc::new(Self { bytes: u64::MAX, ..Self::of(members, ObjectId::derived(()), 0, &all, &[]) })
     }
 
-    fn of(members: &Arc<Members>, table: ObjectId, home: &[usize], others: &[usize]) -> Self {
+    fn of(
+        members: &Arc<Members>,
+        table: ObjectId,
+        bytes: u64,
+        home: &[usize],
+        others: &[usize],
+    ) -> Self {
         let home_cores =
             home.iter().map(|it| f64::from(members.profile(*it).size.cores.max(1))).sum();
         let seat = |seat| NodeId((Ipv4Addr::from_bits(seat as u32), 0).into());
@@ -79,6 +100,7 @@ impl Spread {
         } else {
             Arc::new(Members::from_iter(narrowed))
         };
+        let (sides, room) = divide(&home, bytes);
         Self {
             table,
             members: members.clone(),
@@ -86,8 +108,9 @@ impl Spread {
             seats: Arc::new(seats),
             seated,
             home_cores,
-            bytes: u64::MAX,
-            holds_two_copies: true,
+            bytes,
+            sides,
+            room,
         }
     }
 
@@ -106,8 +129,32 @@ impl Spread {
         self.home.nodes().len()
     }
 
-    pub(crate) fn holds_two_copies(&self) -> bool {
-        self.holds_two_copies
+    /// How many owners a part has.
+    pub fn copies(&self) -> usize {
+        self.sides.count().min(self.width())
+    }
+
+    /// The disk that the zones lack together for a third copy, if there are three.
+    pub fn lacking_for_three_copies(&self) -> u64 {
+        let disks = self.members.iter().map(|(_, it)| (it.zone, u64::from(it.size.disk_mib)));
+        let zones = disks.into_grouping_map().sum();
+        let largest =
+            zones.iter().filter(|it| it.0.is_some()).map(|it| it.1).k_largest(MOST_OWNERS);
+        let lacking =
+            largest.map(|mib| zone_mib(self.bytes).saturating_sub(*mib) << 20).collect_vec();
+        if lacking.len() > self.copies() && lacking.len() == MOST_OWNERS {
+            lacking.iter().sum()
+        } else {
+            0
+        }
+    }
+
+    pub(crate) fn sides(&self) -> &Sides {
+        &self.sides
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        self.room
     }
 
     pub(crate) fn home(&self) -> &Arc<Members> {
@@ -125,10 +172,11 @@ impl Spread {
         let order = in_turns_of_zones(&members, self.table);
         let (home, others) = order.split_at(width(&members, &order, self.bytes));
         (!home.is_empty() && members != self.members)
-            .then(|| Self::of(&members, self.table, home, others).into())
+            .then(|| Self::of(&members, self.table, self.bytes, home, others).into())
     }
 
-    pub(crate) fn has_groups(&self) -> bool {
+    /// Whether some nodes lie outside the home.
+    pub fn has_groups(&self) -> bool {
         !self.seated.is_empty()
     }
 
@@ -164,6 +212,23 @@ impl Spread {
     }
 }
 
+fn zone_mib(bytes: u64) -> u64 {
+    (DISK_FOR_A_COPY * (bytes >> 20) as f64) as u64
+}
+
+/// The sides of a `home` for an index of so many `bytes`, and their room.
+fn divide(home: &Members, bytes: u64) -> (Sides, Room) {
+    let disk_mib = (0..home.nodes().len()).map(|it| f64::from(home.profile(it).size.disk_mib));
+    let for_each_copy = disk_mib.sum::<f64>() / (LEAST_OWNERS as u64 * (bytes >> 20)) as f64;
+    let room = match for_each_copy {
+        _ if bytes == 0 => Room::Ample,
+        DISK_FOR_A_COPY.. => Room::Ample,
+        DISK_FOR_TURNS.. => Room::Tight,
+        _ => Room::Lacking,
+    };
+    (Sides::of(home, zone_mib(bytes)), room)
+}
+
 /// The indexes of the nodes as they rank for `table`, but with a node of each zone in turn.
 fn in_turns_of_zones(members: &Members, table: ObjectId) -> Vec<usize> {
     let mut turns = HashMap::<_, usize>::default();
@@ -177,13 +242,13 @@ fn in_turns_of_zones(members: &Members, table: ObjectId) -> Vec<usize> {
 /// How many of the nodes, in this `order`, it takes to hold so many `bytes`. Each further node moves several
 /// nodes' shares, so a home grows in only four steps for each doubling.
 fn width(members: &Members, order: &[usize], bytes: u64) -> usize {
-    let mut lacking_mib = bytes >> 20;
+    let copies = Sides::of(members, zone_mib(bytes)).count();
+    let mut lacking_mib = copies as f64 * (bytes >> 20) as f64;
     let is_needed = |node: &&usize| {
         let Capacity { disk_mib, memory_mib, .. } = members.profile(**node).size;
-        let room_mib =
-            (u64::from(disk_mib) / DISKS_PER_INDEX).min(u64::from(memory_mib) * INDEX_PER_MEMORY);
-        let is_needed = lacking_mib > 0;
-        lacking_mib = lacking_mib.saturating_sub(room_mib);
+        let is_needed = lacking_mib > 0.0;
+        lacking_mib -=
+            (f64::from(disk_mib) / DISK_PER_COPY).min(f64::from(memory_mib) / MEMORY_PER_COPY);
         is_needed
     };
     let needed = order.iter().take_while(is_needed).count().max(LEAST_WIDTH);
@@ -209,11 +274,11 @@ mod tests {
 
     const GIB: u64 = 1 << 30;
 
-    /// Nodes in three zones, each with room for 2 GiB of an index.
+    /// Nodes in three zones, each with room for three copies of 2 GiB of an index.
     fn spread(nodes: impl Iterator<Item = u16>, bytes: u64) -> Arc<Spread> {
         let member = |number: u16| {
             let node = NodeId(([127, 0, 0, 1], number).into());
-            let size = Capacity { disk_mib: 10 << 10, memory_mib: 1 << 10, cores: 4 };
+            let size = Capacity { disk_mib: 15 << 10, memory_mib: 3 << 9, cores: 4 };
             (
                 node,
                 Profile { size, zone: Some((number % 3).into()), ..Profile::new(node, None, None) },

@@ -45,6 +45,12 @@ pub struct TableStatus {
     /// How much more `--cache-disk` this node needs for all that it owns of the table.
     #[serde(default)]
     pub lacking_disk_bytes: u64,
+    /// How many nodes own each part of the index.
+    #[serde(default)]
+    pub copies: usize,
+    /// How much more `--cache-disk` three zones need together, so that each can hold a copy.
+    #[serde(default)]
+    pub third_copy_lacks_bytes: u64,
     /// The query nodes that this node knows.
     pub nodes: usize,
     /// Why the table is not being indexed or served, if so.

@@ -21,8 +21,10 @@ const STALLED_READ: Duration = Duration::from_secs(1);
 /// Asks the nodes that a stage is waiting for whether they are waiting for the store.
 pub struct Inquiry<'a> {
     calls: Calls<'a>,
-    asked: usize,
-    long_wait: Duration,
+    unanswered: usize,
+    /// How long the stage had lasted when it asked.
+    lasted: Duration,
+    waits: Vec<(NodeId, StoreWait)>,
 }
 
 impl<'a> Inquiry<'a> {
@@ -34,17 +36,41 @@ impl<'a> Inquiry<'a> {
         began: Instant,
     ) -> Self {
         let (mut calls, call) = (peers.calls(None), Call::StoreWait { session });
-        let asked = nodes.unique().map(|node| calls.send(node, &call, &[])).count();
-        Self { calls, asked, long_wait: began.elapsed() / BLAMED_SHARE }
+        let unanswered = nodes.unique().map(|node| calls.send(node, &call, &[])).count();
+        Self { calls, unanswered, lasted: began.elapsed(), waits: Vec::new() }
+    }
+
+    /// Takes in the replies that have come since the last time.
+    fn new_waits(&mut self) -> &[(NodeId, StoreWait)] {
+        let known = self.waits.len();
+        while self.unanswered > 0
+            && let Some(Ended { node, reply, .. }) = self.calls.next().now_or_never()
+        {
+            self.unanswered -= 1;
+            self.waits.extend(reply.ok().map(|wait| (node, wait)));
+        }
+        &self.waits[known..]
+    }
+
+    /// The nodes that have since told of a read that has stalled. Only for a stage that `is_search` do they
+    /// know whether it is its own.
+    pub fn newly_stalled(&mut self, is_search: bool) -> Vec<NodeId> {
+        let half = self.lasted / 2;
+        let has_stalled =
+            |it: &StoreWait| has_stalled_read(it, half) && (it.idle >= half || !is_search);
+        self.new_waits().iter().filter(|(_, wait)| has_stalled(wait)).map(|it| it.0).collect()
     }
 
     /// The nodes that have told of a long wait by now, and how long it was.
     pub fn store_waits(mut self) -> Vec<(NodeId, Duration)> {
-        let replies = (0..self.asked).map_while(|_| self.calls.next::<StoreWait>().now_or_never());
-        let waits =
-            replies.filter_map(|Ended { node, reply, .. }| Some((node, reply.ok()?.oldest_read)));
-        waits.filter(|(_, wait)| *wait >= self.long_wait).collect()
+        self.new_waits();
+        let waits = self.waits.into_iter().map(|(node, wait)| (node, wait.oldest_read));
+        waits.filter(|(_, wait)| *wait >= self.lasted / BLAMED_SHARE).collect()
     }
+}
+
+fn has_stalled_read(wait: &StoreWait, half_of_stage: Duration) -> bool {
+    wait.oldest_read >= half_of_stage.min(STALLED_READ)
 }
 
 /// Whether all of the `nodes` have stalled on a stage of `session` that `began` then. One has if it does
@@ -58,9 +84,7 @@ pub async fn have_stalled(
 ) -> bool {
     let (half, call) = (began.elapsed() / 2, Call::StoreWait { session });
     let has_stalled = async |node| match timeout(half / 2, peers.call(node, &call)).await {
-        Ok(Ok(StoreWait { oldest_read, idle })) => {
-            idle >= half && oldest_read >= half.min(STALLED_READ)
-        }
+        Ok(Ok(wait)) => has_stalled_read(&wait, half) && wait.idle >= half,
         _ => true,
     };
     !join_all(nodes.into_iter().map(has_stalled)).await.contains(&false)

@@ -6,11 +6,9 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, select_all};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
 use lakepin_serving::placement::Placement;
-use lakepin_serving::routing::{Routes, Turn};
-use lakepin_serving::spread::Spread;
+use lakepin_serving::routing::Routes;
 
 use super::dispatch::Dispatch;
 use super::fetched::{FetchedRows, Located};
@@ -19,7 +17,7 @@ use super::shared::GroupMember;
 use crate::api::{ErrorCode, Skipped};
 use crate::failure::{Failure, Result};
 use crate::limits::ROW_BYTES;
-use crate::mount::PartKind;
+use crate::mount::{PartKind, files_id};
 use crate::packed_rows::PackedRows;
 use crate::protocol::{Call, FileRows, Selection};
 
@@ -180,40 +178,16 @@ fn rounds_of(mut rows: &[Located]) -> impl Iterator<Item = &[Located]> {
 }
 
 impl Routes for FileRoutes {
+    fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    fn part(&self, file: u32) -> u32 {
+        self.files[file as usize]
+    }
+
     fn id(&self, file: u32) -> ObjectId {
-        ObjectId::derived(("files", self.placement.id(self.files[file as usize])))
-    }
-
-    fn nodes(&self, file: u32) -> impl Iterator<Item = NodeId> {
-        self.placement.nodes(self.files[file as usize])
-    }
-
-    fn is_starting(&self) -> bool {
-        self.placement.is_starting()
-    }
-
-    fn second_turn(&self, file: u32) -> Option<Turn> {
-        self.placement.second_turn(self.files[file as usize])
-    }
-
-    fn is_likely_warm(&self, file: u32, node: NodeId) -> bool {
-        self.placement.is_likely_warm(self.files[file as usize], node)
-    }
-
-    fn may_read(&self, file: u32, node: NodeId) -> bool {
-        self.placement.may_read(self.files[file as usize], node)
-    }
-
-    fn spread(&self) -> Option<&Spread> {
-        Routes::spread(&*self.placement)
-    }
-
-    fn replica(&self, file: u32, group: usize) -> Option<NodeId> {
-        self.placement.replica(self.files[file as usize], group)
-    }
-
-    fn further_nodes(&self, file: u32) -> Vec<NodeId> {
-        self.placement.further_nodes(self.files[file as usize])
+        files_id(self.placement.id(self.part(file)))
     }
 }
 

@@ -1,20 +1,24 @@
 //! Carries out one stage's [`Round`]: sends the calls that it asks for, and tells it how they ended.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Routes, Turn, View};
-use lakepin_serving::spread::Spread;
+use lakepin_serving::placement::Placement;
+use lakepin_serving::routing::{
+    CHECK_EVERY, CallEnd, Question, Round, RoundWork, Router, Routes, Seat, Turn, View,
+};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
 use super::lateness::{Inquiry, have_stalled, late};
 use crate::admission::{Allowance, Lane, meter};
 use crate::api::{ErrorCode, QueryError};
-use crate::calls::{Ended, Traffic};
+use crate::calls::{Ended, Peers, Traffic};
 use crate::failure::{Failure, Result};
 use crate::node::Node;
 use crate::protocol::{Call, Reply};
@@ -45,39 +49,23 @@ pub struct Resuming<R> {
 }
 
 impl<R: Routes> Routes for Resuming<R> {
+    fn placement(&self) -> &Placement {
+        self.routes.placement()
+    }
+
+    fn part(&self, item: u32) -> u32 {
+        self.routes.part(item)
+    }
+
     fn id(&self, item: u32) -> ObjectId {
         self.routes.id(item)
     }
 
-    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
-        self.routes.nodes(item)
+    fn seats(&self, item: u32, turn: Turn) -> impl Iterator<Item = Seat> {
+        self.routes.seats(item, turn)
     }
 
-    fn is_starting(&self) -> bool {
-        self.routes.is_starting()
-    }
-
-    fn second_turn(&self, item: u32) -> Option<Turn> {
-        self.routes.second_turn(item)
-    }
-
-    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
-        self.routes.is_likely_warm(item, node)
-    }
-
-    fn may_read(&self, item: u32, node: NodeId) -> bool {
-        self.routes.may_read(item, node)
-    }
-
-    fn further_nodes(&self, item: u32) -> Vec<NodeId> {
-        self.routes.further_nodes(item)
-    }
-
-    fn spread(&self) -> Option<&Spread> {
-        self.routes.spread()
-    }
-
-    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
+    fn replica(&self, item: u32, group: usize) -> Option<Seat> {
         self.routes.replica(item, group)
     }
 
@@ -108,14 +96,14 @@ pub async fn scatter<T: DeserializeOwned>(
 ) -> (Vec<Outcome<T>>, Traffic) {
     let (began, peers) = (Instant::now(), &coordinator.peers);
     let half_time = began + (stage.yields_from.unwrap_or(stage.until) - began) / 2;
-    let isolate_from = stage.partial.then_some(half_time.into_std());
-    let work = RoundWork { light: stage.light, isolate_from, seed: stage.seed };
-    let table = routes.spread().map(Spread::table);
+    let work = RoundWork { light: stage.light, partial: stage.partial, seed: stage.seed };
+    let spread = routes.placement().spread();
+    let table = spread.has_groups().then(|| spread.table());
     let mut round = with_view(coordinator, |view| Round::start(routes, items, work, view));
     let mut under_way = peers.calls(Some(stage.until));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
-    let (mut callees, mut inquiry, mut held_bytes) = (Vec::new(), None, 0);
+    let (mut callees, mut inquiry, mut held_bytes) = (Vec::new(), None::<Inquiry>, 0);
     let (mut stall, mut stall_check_at) = (None, stage.yields_from);
     while !round.is_done() {
         let is_first = replies.is_empty();
@@ -138,7 +126,7 @@ pub async fn scatter<T: DeserializeOwned>(
                 }
                 with_view(coordinator, |view| {
                     if let Some((table, timing)) = table.zip(timing) {
-                        view.router.note_work(table, timing, view.now);
+                        view.router.note_work(table, timing.worked, view.now);
                     }
                     // The other lanes are meant to wait, so their delays say nothing of a node.
                     if let Some(timing) = timing.filter(|_| meter::priority().lane == Lane::Light) {
@@ -166,6 +154,11 @@ pub async fn scatter<T: DeserializeOwned>(
                 }
                 if stall.is_none() && stall_check_at.is_some_and(|it| check.deadline() >= it) {
                     stall = Some(Box::pin(have_stalled(peers, open.collect(), stage.seed, began)));
+                }
+                let is_search = stage.yields_from.is_some();
+                let stalled = inquiry.iter_mut().flat_map(|it| it.newly_stalled(is_search));
+                for node in stalled.filter(|_| stage.partial) {
+                    round.isolate(node, Instant::now().into_std());
                 }
                 with_view(coordinator, |view| round.check(view));
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));
@@ -200,7 +193,20 @@ pub async fn scatter<T: DeserializeOwned>(
 pub fn with_view<T>(node: &Node, act: impl FnOnce(&mut View) -> T) -> T {
     let silent_since = &|peer| node.peers.cluster.suspect_since(peer);
     let (own_queue, router) = (&|| node.admission.wait_for_core(), &mut *node.router.lock());
-    act(&mut View { router, silent_since, own_queue, now: Instant::now().into_std() })
+    let now = Instant::now().into_std();
+    let outcome = act(&mut View { router, silent_since, own_queue, now });
+    for question in router.copies.take_questions() {
+        tokio::spawn(ask(node.peers.clone(), node.router.clone(), question));
+    }
+    outcome
+}
+
+/// No query waits for this.
+async fn ask(peers: Peers, router: Arc<Mutex<Router>>, question: Question) {
+    let Question { node, items, replica_of } = question;
+    if let Ok(held) = peers.call::<Vec<ObjectId>>(node, &Call::Copies { items, replica_of }).await {
+        router.lock().copies.note_held(node, held.into_iter(), Instant::now().into_std());
+    }
 }
 
 fn verdict<T>(reply: &Result<T>) -> CallEnd {

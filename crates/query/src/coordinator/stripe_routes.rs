@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::placement::Placement;
-use lakepin_serving::routing::{Routes, View};
+use lakepin_serving::placement::{LEAST_OWNERS, Placement};
+use lakepin_serving::routing::{Routes, Seat, Turn, View};
 
 /// The routes of one search. Its items are the stripes.
 pub struct StripeRoutes {
     placement: Arc<Placement>,
-    /// Each stripe's first copy, and its route.
-    stripes: Vec<(u32, Vec<NodeId>)>,
+    /// Each stripe's first copy, and the nodes that come before its route.
+    stripes: Vec<(u32, Vec<Seat>)>,
 }
 
 impl StripeRoutes {
@@ -28,10 +27,11 @@ impl StripeRoutes {
     pub fn new(placement: Arc<Placement>, copies: &[Vec<u32>], view: &View, me: NodeId) -> Self {
         const LEAST_DELAY: Duration = Duration::from_millis(1);
         let (router, now) = (&*view.router, view.now);
-        let owners = |&copy: &u32| placement.owners(copy).map(move |node| (copy, node));
-        let held = copies.iter().flatten().flat_map(owners).counts_by(|(_, node)| node);
-        let group =
-            placement.spread().and_then(|spread| router.group_in(spread, fastrand::u64(..), now));
+        let owners = |&copy: &u32| {
+            let seats = placement.seats(copy, Turn::FIRST).take(LEAST_OWNERS);
+            seats.filter(|seat| seat.is_owner).map(move |seat| (copy, seat))
+        };
+        let held = copies.iter().flatten().flat_map(owners).counts_by(|(_, seat)| seat.node);
         let mean_wait = |(node, copies): (NodeId, usize)| match node == me {
             true => (node, 0.0),
             false => (node, router.delay(node, now).max(LEAST_DELAY).as_secs_f64() * copies as f64),
@@ -39,20 +39,17 @@ impl StripeRoutes {
         let reliable = held.into_iter().filter(|(node, _)| !view.is_unreliable(*node));
         let mean_waits: HashMap<_, _> = reliable.map(mean_wait).collect();
         // Of waits that are drawn like this, each is the least with a chance in inverse to its mean.
-        let wait = |node| mean_waits[&node] * -(1.0 - fastrand::f64()).ln();
+        let wait = |seat: Seat| Some(mean_waits.get(&seat.node)? * -(1.0 - fastrand::f64()).ln());
+        let group = router.group_in(placement.spread(), fastrand::u64(..), now);
         let route = |copies: &Vec<u32>| {
-            let first = copies[0];
-            let is_warm = |node| router.lack(node, placement.id(first), now).is_none();
-            let is_fit = |node| mean_waits.contains_key(&node) && is_warm(node);
-            let warm = copies.iter().flat_map(owners).filter(|(_, node)| is_fit(*node));
-            let chosen = warm.map(|it| (wait(it.1), it)).min_by(|a, b| a.0.total_cmp(&b.0));
-            let (copy, owner) =
-                chosen.map_or((first, None), |(_, (copy, node))| (copy, Some(node)));
-            let replica = group.and_then(|group| placement.replica(copy, group));
-            (
-                first,
-                replica.into_iter().chain(owner).chain(placement.nodes(first)).unique().collect(),
-            )
+            let (first, owners) = (copies[0], copies.iter().flat_map(owners));
+            let drawn = owners.filter_map(|it| Some((wait(it.1)?, it)));
+            let drawn = drawn.sorted_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, it)| it);
+            let is_cold =
+                |(_, seat): &(u32, Seat)| !router.copies.holds(*seat, placement.id(first));
+            let drawn = drawn.take_while_inclusive(is_cold).collect_vec();
+            let replica = group.and_then(|it| placement.replica(drawn.last()?.0, it));
+            (first, replica.into_iter().chain(drawn.into_iter().map(|(_, seat)| seat)).collect())
         };
         let stripes = copies.iter().map(route).collect();
         Self { placement, stripes }
@@ -65,27 +62,20 @@ impl StripeRoutes {
 }
 
 impl Routes for StripeRoutes {
-    fn id(&self, stripe: u32) -> ObjectId {
-        self.placement.id(self.first_copy(stripe))
+    fn placement(&self) -> &Placement {
+        &self.placement
     }
 
-    fn nodes(&self, stripe: u32) -> impl Iterator<Item = NodeId> {
-        self.stripes[stripe as usize].1.iter().copied()
+    fn part(&self, stripe: u32) -> u32 {
+        self.first_copy(stripe)
     }
 
-    fn is_starting(&self) -> bool {
-        self.placement.is_starting()
+    fn seats(&self, stripe: u32, turn: Turn) -> impl Iterator<Item = Seat> {
+        let (first, drawn) = &self.stripes[stripe as usize];
+        drawn.iter().copied().chain(self.placement.seats(*first, turn))
     }
 
-    fn is_likely_warm(&self, stripe: u32, node: NodeId) -> bool {
-        self.placement.is_likely_warm(self.first_copy(stripe), node)
-    }
-
-    fn may_read(&self, stripe: u32, node: NodeId) -> bool {
-        self.placement.may_read(self.first_copy(stripe), node)
-    }
-
-    fn further_nodes(&self, stripe: u32) -> Vec<NodeId> {
-        self.placement.further_nodes(self.first_copy(stripe))
+    fn replica(&self, _stripe: u32, _group: usize) -> Option<Seat> {
+        None
     }
 }

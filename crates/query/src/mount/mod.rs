@@ -48,7 +48,7 @@ pub use kind::PartKind;
 pub use lowest::LowestAddresses;
 pub use mounts::Retainer;
 pub use objects::Objects;
-pub use parts::Part;
+pub use parts::{Part, files_id, home_id};
 pub use ranges::COPY_CHUNK_BYTES;
 pub use segments::MountedSegment;
 pub use stripes::{CellCoverage, mount_shard, shards_at_once};
@@ -165,20 +165,13 @@ impl Version {
         self.parts[kind as usize].placement(&members, || self.spread(&members), latest)
     }
 
-    /// Whether this node is in one of the table's groups. Every call asks that, so it places no parts.
-    pub fn seats_this_node(&self) -> bool {
-        let cluster = &self.objects.peers.cluster;
-        self.spread(&cluster.members()).has_seat(cluster.me())
-    }
-
-    fn spread(&self, members: &Arc<Members>) -> Arc<Spread> {
+    /// The table's home and groups among these `members`.
+    pub fn spread(&self, members: &Arc<Members>) -> Arc<Spread> {
         let mut own = self.spread.lock();
         if let Some(spread) = own.as_ref().filter(|it| Arc::ptr_eq(it.members(), members)) {
             return spread.clone();
         }
-        // The nodes that rank highest for the bare name watch the catalog.
-        let (table, mut known) =
-            (ObjectId::derived(("home", &self.name.table)), self.objects.spread.lock());
+        let (table, mut known) = (home_id(&self.name.table), self.objects.spread.lock());
         let spread = Spread::new(members, table, self.root.index_bytes, known.take());
         own.insert(known.insert(spread).clone()).clone()
     }

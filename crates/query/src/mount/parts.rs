@@ -91,6 +91,16 @@ impl PlacedParts {
     }
 }
 
+/// What the nodes rank for as a `table`'s home. Those that rank highest for its bare name watch the catalog.
+pub fn home_id(table: &str) -> ObjectId {
+    ObjectId::derived(("home", table))
+}
+
+/// The name under which the data files of a `segment` are routed.
+pub fn files_id(segment: ObjectId) -> ObjectId {
+    ObjectId::derived(("files", segment))
+}
+
 /// The `parts` in their stored `slots`. Stripes have none, and nor has any part of an earlier format.
 fn lineup(slots: &Slots, parts: &[(ObjectId, u64)]) -> Lineup {
     let slot_of = slots.by_part();
@@ -112,6 +122,11 @@ impl Part {
             Self::Run { body, .. } | Self::LiveRows { run: body, .. } => body.id,
             Self::Stripe(copy) => copy.id,
         }
+    }
+
+    /// The name under which calls about it are routed.
+    pub fn routed_id(&self) -> ObjectId {
+        if let Self::Stripe(copy) = self { copy.first_id } else { self.id() }
     }
 
     /// Whether a node can answer for it without reading much from the store. Its supplements do not

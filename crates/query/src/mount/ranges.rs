@@ -164,7 +164,7 @@ impl Ranges {
             Urgency::Missed => &self.missed_copy_turns,
             Urgency::Awaited => &self.copy_turns,
             Urgency::Later => &self.yielding_copy_turns,
-            Urgency::Sought | Urgency::Spare => &self.spare_copy_turns,
+            Urgency::Spare => &self.spare_copy_turns,
         };
         let chunks_of = |&Range { start, end }: &Range<u64>| {
             let starts = (start..end).step_by(COPY_CHUNK_BYTES as usize);

@@ -33,6 +33,8 @@ const JOINED_MARK_BYTES: usize = 1 << 30;
 pub struct StripeCopy {
     /// The same for its successors in later versions, which thus have the same owners.
     pub id: ObjectId,
+    /// That of the stripe's first copy.
+    pub first_id: ObjectId,
     pub number: u32,
     pub tree: ObjectRef,
     pub shards: Arc<[ObjectRef]>,
@@ -50,8 +52,8 @@ impl StripeCopy {
             });
             let copies = (0..copies(directory)).zip(stripes.collect_vec().into_iter().cycle());
             let copy = |(copy, (number, shards, supplements))| {
-                let id = ObjectId::derived((index, field, copy));
-                Self { id, number, tree, shards, supplements }
+                let [id, first_id] = [copy, number].map(|it| ObjectId::derived((index, field, it)));
+                Self { id, first_id, number, tree, shards, supplements }
             };
             copies.map(copy).collect_vec()
         };

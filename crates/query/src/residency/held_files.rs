@@ -132,6 +132,15 @@ impl HeldFiles {
         )
     }
 
+    /// The segments whose rows the node would fetch without declining, beside these `stocks` of their columns.
+    pub fn warm(&self, stocks: &HashMap<ObjectId, Stock>) -> impl Iterator<Item = ObjectId> {
+        let is_warm = |it: &&WantedFiles| match stocks.get(&it.segment) {
+            Some(stock) => *stock == Stock::Whole,
+            None => it.role == Role::Answers,
+        };
+        self.wanted.iter().filter(is_warm).filter(|it| it.files.are_mounted()).map(|it| it.segment)
+    }
+
     /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
     /// Returns what the node has of each segment's narrow columns. They count as coming only if another
     /// node should have them meanwhile.

@@ -8,9 +8,8 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{LifeStage, NodeCache, NodeId};
-use lakepin_serving::placement::OWNERS;
+use lakepin_serving::placement::Standing;
 use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
-use lakepin_serving::routing::Routes;
 use lakepin_version::SegmentEntry;
 use strum::VariantArray;
 use tokio::time::Instant;
@@ -36,6 +35,7 @@ type Route = Arc<[NodeId]>;
 struct Stake {
     part: Part,
     rank: usize,
+    standing: Standing,
     tense: Tense,
     /// The nodes that may have the part's objects.
     route: Route,
@@ -107,13 +107,22 @@ impl HeldParts {
         let (is_starting, cluster) = (self.starts_with_all(), &self.objects.peers.cluster);
         let is_joining = cluster.stage() == LifeStage::Joining;
         let roles = shares.filter_map(|stake| {
-            let Stake { part, rank, tense, route, is_further_copy, is_receiver, takes_turns } =
-                stake;
+            let Stake {
+                part,
+                rank,
+                standing,
+                tense,
+                route,
+                is_further_copy,
+                is_receiver,
+                takes_turns,
+            } = stake;
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
-            let asked =
-                asked.get(&id).filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
+            let asked = asked
+                .get(&id)
+                .filter(|it| it.is_recent(now) && it.is_worth_holding(standing, bytes));
             let urgency =
                 Urgency::of(asked.is_some_and(|asked| asked.was_cold) && !is_starting, is_new);
             let tense = match is_current && leaving.is_some() {
@@ -124,16 +133,11 @@ impl HeldParts {
             let held = || part.copied().iter().map(|it| cache.disk_bytes_of(it.id)).sum::<u64>();
             let role = match is_further_copy {
                 true => Role::of_further_copy(rank, tense),
-                false => Role::of(rank, tense, asked.is_some(), 2 * held() > bytes),
+                false => Role::of(standing, tense, asked.is_some(), 2 * held() > bytes),
             };
             let is_next = || route.iter().take(rank).all(|node| cluster.is_suspect(*node));
-            let role = Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next);
-            let sought = spare.get(&id).filter(|it| it.is_recent(now)).and_then(|calls| {
-                let is_silent = route.iter().take(OWNERS).any(|node| cluster.is_suspect(*node));
-                calls.sought_role(rank, bytes, is_silent)
-            });
-            let role = role.into_iter().chain(sought).min()?;
-            let urgency = urgency.of_copy(role, takes_turns || is_joining, sought.is_some());
+            let role = Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next)?;
+            let urgency = urgency.of_copy(role, takes_turns || is_joining);
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -166,9 +170,7 @@ impl HeldParts {
             part.copied().into_iter().map(wanted)
         });
         self.wanted = objects.unique_by(|(wanted, _)| wanted.object.id).collect();
-        let calls = |part: &Part| {
-            asked.get(&part.id()).or_else(|| spare.get(&part.id()).filter(|it| !it.was_cold))
-        };
+        let calls = |part: &Part| asked.get(&part.id()).or_else(|| spare.get(&part.id()));
         let used = self.parts.iter().filter_map(|(part, ..)| Some((part, calls(part)?)));
         let rates = used.flat_map(|(part, asked)| {
             part.copied().into_iter().map(|object| (object, asked.calls_per_second(now)))
@@ -185,9 +187,15 @@ impl HeldParts {
     pub fn segments(&self) -> impl Iterator<Item = (&SegmentEntry, Role)> {
         self.parts.iter().filter_map(move |&(ref part, role, urgency, _)| {
             let Part::Segment(entry) = part else { return None };
-            let waits = urgency >= Urgency::Sought && self.lacks_planned(entry.segment);
-            (!role.is_third() && !waits).then_some((entry, role))
+            let waits = urgency == Urgency::Spare && self.lacks_planned(entry.segment);
+            (role != Role::HasCopy && !waits).then_some((entry, role))
         })
+    }
+
+    /// The names under which the parts that it can answer for are routed.
+    pub fn warm(&self) -> impl Iterator<Item = ObjectId> {
+        let warm = self.parts.iter().filter(|(part, ..)| part.is_warm(&self.objects));
+        warm.map(|(part, ..)| part.routed_id())
     }
 
     /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
@@ -211,9 +219,8 @@ impl HeldParts {
                 *at = (granted == 0).then(Instant::now).or(*at);
                 *at
             });
-            // It waits even if it is sought, or else an overload would copy it again and again.
-            let can_wait = (matches!(role, Role::StandsBy | Role::Replicates | Role::Relieves)
-                && urgency.yields())
+            let can_wait = matches!(role, Role::StandsBy | Role::Replicates)
+                && urgency.yields()
                 && displaced_at.is_some_and(|at| at.elapsed() < DISPLACED_FOR);
             if role == Role::HasCopy {
                 evicted.extend((granted == 0).then_some(object.id));
@@ -303,8 +310,7 @@ impl HeldParts {
         for &(ref part, role, urgency, _) in &self.parts {
             let objects = part.with_first_blocks().into_iter().map(|object| object.id);
             if objects.clone().all(|id| self.granted.contains(&id) || wanted.contains(&id))
-                || role == Role::Replicates
-                || role.is_third()
+                || matches!(role, Role::Replicates | Role::HasCopy)
                 || !self.retainers.contains_key(&part.mount_key())
             {
                 continue;
@@ -397,7 +403,8 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let first = first_copy(version.parts(kind), index);
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
             let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
-            let takes_turns = placement.takes_turns(index, rank);
+            let (takes_turns, standing) =
+                (placement.takes_turns(index, rank), placement.standing(index, rank));
             let tense = match tense {
                 _ if PartKind::served().contains(&kind) => tense,
                 Tense::Current if kind == PartKind::ComingStripe || version.announces(&part) => {
@@ -405,8 +412,16 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
                 }
                 _ => continue,
             };
-            let stake =
-                Stake { part, rank, tense, route, is_further_copy, is_receiver, takes_turns };
+            let stake = Stake {
+                part,
+                rank,
+                standing,
+                tense,
+                route,
+                is_further_copy,
+                is_receiver,
+                takes_turns,
+            };
             let companions = version.companions(&stake.part).into_iter();
             share.extend(companions.map(|part| Stake { part, ..stake.clone() }));
             share.push(stake);

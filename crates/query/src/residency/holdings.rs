@@ -13,7 +13,7 @@ use super::chore::{Chore, ChoreKey, Missing};
 use super::held_files::HeldFiles;
 use super::held_parts::HeldParts;
 use super::share::{NodeShare, Planned, Versions};
-use crate::mount::PartKind;
+use crate::mount::{PartKind, files_id};
 
 pub struct Holdings {
     share: Arc<NodeShare>,
@@ -94,7 +94,9 @@ impl Holdings {
             Chore::Copy(_, wanted, _) => Some(wanted.object.id),
             _ => None,
         });
+        let held = self.files.warm(&columns).map(files_id).chain(self.parts.warm()).collect();
         *self.share.planned.lock() = Some(Planned {
+            held,
             coming: coming.collect(),
             columns,
             fits_disk,

@@ -241,6 +241,11 @@ impl OwnedFiles {
         count - *mounted
     }
 
+    /// Whether the page maps of all files were mounted when they were last retained.
+    pub fn are_mounted(&self) -> bool {
+        self.list.initialized() && self.held.lock().mounted == self.count()
+    }
+
     /// Mounts the list, and the page maps that have room.
     pub async fn mount_page_maps(
         self: Arc<Self>,

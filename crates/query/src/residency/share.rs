@@ -59,7 +59,7 @@ impl Need<'_> {
 #[derive(Clone, Default)]
 pub(super) struct TakenCalls {
     pub needed: HashMap<ObjectId, Asked>,
-    /// Those that another node could answer too, even if they were declined. They displace nothing.
+    /// Those that another node could answer too. They displace nothing.
     pub spare: HashMap<ObjectId, Asked>,
 }
 
@@ -67,6 +67,8 @@ pub(super) struct TakenCalls {
 pub(super) struct Planned {
     /// The objects that were yet to be copied.
     pub coming: HashSet<ObjectId>,
+    /// The parts that it could answer for, and the segments' files, by the names under which they are routed.
+    pub held: HashSet<ObjectId>,
     /// What it had of the narrow columns of each segment's files, unless it lacked some for good.
     pub columns: HashMap<ObjectId, Stock>,
     /// Whether it has room for all parts that the node is to answer for.
@@ -152,6 +154,11 @@ impl NodeShare {
         needed.values().chain(spare.values()).any(|calls| calls.is_relied_on(now))
     }
 
+    /// Whether the node could answer for a routed `item` when it last planned.
+    pub fn holds(&self, item: ObjectId) -> bool {
+        self.planned.lock().as_ref().is_some_and(|planned| planned.held.contains(&item))
+    }
+
     pub fn stock_of(&self, object: ObjectRef) -> Stock {
         match &*self.planned.lock() {
             _ if self.objects.ranges.has_copy(object) => Stock::Whole,
@@ -212,14 +219,11 @@ impl NodeShare {
         };
         let parts: Vec<_> =
             recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;
-        if !parts.is_empty() && version.seats_this_node() {
-            self.note_asked_as_replica(at);
+        if !parts.is_empty() {
+            self.replica.lock().note_use(at.into_std());
         }
         if need.may_decline {
             let cold = parts.iter().filter(|(.., is_cold)| *is_cold);
-            for (_, part, calls, _) in cold.clone().filter(|(offset, ..)| need.is_spare(*offset)) {
-                self.note_calls(part, *calls, true, true, at);
-            }
             let roomless = cold.clone().filter(|(_, part, ..)| self.lacks_room_for(part));
             match roomless.map(|(offset, ..)| *offset).collect_vec() {
                 none if none.is_empty() => self.decline(cold.map(|it| it.0), Failure::Cold)?,
@@ -256,8 +260,9 @@ impl NodeShare {
         })
     }
 
-    fn note_asked_as_replica(&self, at: Instant) {
-        if self.replica.lock().note_call(at.into_std()) {
+    /// Takes in that a coordinator's load calls for this node's group.
+    pub fn note_called_as_replica(&self) {
+        if self.replica.lock().note_call(Instant::now().into_std()) {
             self.replan.notify_one();
         }
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef};
 use lakepin_cluster::{NodeCache, NodeId};
-use lakepin_serving::placement::OWNERS;
+use lakepin_serving::placement::LEAST_OWNERS;
 use lakepin_serving::residency::{BUSY_PEER_PAUSE, ReadPace, Urgency};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -57,9 +57,15 @@ pub struct WantedObject {
 }
 
 impl WantedObject {
-    /// Whether `node` is one of the owners that others copy it from.
+    /// Whether `node` is one of the two owners that read it from the store while it is new.
     pub fn is_source(&self, node: NodeId) -> bool {
-        self.route.iter().take(OWNERS).any(|owner| *owner == node)
+        self.route.iter().take(LEAST_OWNERS).any(|owner| *owner == node)
+    }
+
+    /// Whether `node` may read the store for it. A replica only saves work, so it copies only from peers.
+    /// They may have kept just a part of a shard.
+    fn may_leave_store(&self, node: NodeId) -> bool {
+        self.is_shard || !self.urgency.yields() || self.route.contains(&node)
     }
 
     /// What the disk is to have of its blocks.
@@ -130,6 +136,9 @@ impl Sources {
             if let Some(bytes) = self.read_peer(holder, wanted, chunk.clone()).await {
                 return Ok(bytes);
             }
+            if !wanted.may_leave_store(self.peers.cluster.me()) {
+                return Err(Failure::Cold(Vec::new()));
+            }
             self.turn_at_store(urgency).await;
             objects.store_health.observe(objects.ranges.read(object.id, chunk)).await
         };
@@ -142,14 +151,14 @@ impl Sources {
         Ok(())
     }
 
-    /// A version waits for a new shard on dozens of nodes. Two read the store, and the others give them
-    /// a little time, and more if they say that they are at it.
+    /// A version waits for a new part on all its owners, which a shard has dozens of. Two read the store,
+    /// and the others give them a little time, and more if they say that they are at it.
     async fn await_holder(
         &self,
         objects: &Objects,
         wanted: &WantedObject,
     ) -> Result<Option<NodeId>> {
-        let is_further_owner = wanted.is_shard && !wanted.is_source(self.peers.cluster.me());
+        let is_further_owner = !wanted.is_source(self.peers.cluster.me());
         let began = Instant::now();
         loop {
             let patience = match self.holder(objects, wanted).await {
@@ -194,10 +203,9 @@ impl Sources {
     async fn read_peer(
         &self,
         holder: &Mutex<Option<NodeId>>,
-        &WantedObject { object, urgency, ref route, .. }: &WantedObject,
+        &WantedObject { object, urgency, .. }: &WantedObject,
         range: Range<u64>,
     ) -> Option<Bytes> {
-        let cluster = &self.peers.cluster;
         let _turn = self.peer_turns[urgency as usize].acquire().await;
         let call = Call::Chunk { object: object.id, range };
         loop {
@@ -208,7 +216,7 @@ impl Sources {
                     return Some(it);
                 }
                 Some(Err(failure)) if failure.is_overload() => {
-                    if !urgency.awaits_busy_peer(&cluster.members(), route[0] == cluster.me()) {
+                    if !urgency.yields() {
                         return None;
                     }
                     sleep(BUSY_PEER_PAUSE).await;

@@ -2,8 +2,8 @@
 //!
 //! Owners follow from the members and the [`Lineup`] alone, so every node computes the same ones. A part's slot
 //! goes to the nodes that rank highest for it, unless earlier slots have filled them. This is
-//! rendezvous hashing with bounded loads. The two owners lie in different zones, and on different
-//! [`sides`] of the table's home. They take turns, so both are always warm.
+//! rendezvous hashing with bounded loads. A part has one owner on each side of the table's home, and no
+//! two in one zone. They take turns, so all are always warm.
 //!
 //! The one exception follows a loss of nodes. The others then have the least room and time to move
 //! parts among themselves. So the lost nodes keep their places until some node joins or begins to leave,
@@ -11,24 +11,26 @@
 
 mod lineup;
 mod loads;
-mod sides;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use foldhash::HashMap;
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{LifeStage, Members, NodeId};
 
-use crate::owners::LONGEST_ROUTE;
-pub use crate::owners::OWNERS;
-use crate::routing::{Routes, Turn};
-use crate::spread::Spread;
+pub use crate::owners::LEAST_OWNERS;
+use crate::owners::{MOST_OWNERS, Seat, Turn};
+use crate::spread::{Room, Spread};
 pub use lineup::Lineup;
 use loads::Loads;
 
+/// A route has room for the owners, one more than as many former owners, and two other nodes.
+const LONGEST_ROUTE: usize = 2 * MOST_OWNERS + 3;
 /// A route always has this many of the nodes that rank highest for its part, if it has room.
 const STAND_INS: usize = 4;
 /// When a whole route has failed, the nodes down to this rank are asked.
@@ -51,14 +53,26 @@ pub struct Placement {
     on_seats: Option<Box<Self>>,
     /// The parts on the members from before some were lost, if any were.
     before_loss: Option<Box<Self>>,
-    is_starting: bool,
+    /// Each side's chance of a turn is in proportion to this.
+    side_weights: [f64; MOST_OWNERS],
+}
+
+/// What a node on a part's route is to that part.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// Its first owner, which reads the store if no node has a copy.
+    First,
+    /// Another owner.
+    Owner,
+    /// A former owner, or one that may stand in.
+    Other,
 }
 
 struct Slot {
     name: ObjectId,
     ranking: Nodes<RANKING_LENGTH>,
     /// Its owners, if no node has been lost.
-    assigned: Nodes<OWNERS>,
+    assigned: Nodes<MOST_OWNERS>,
 }
 
 struct Placed {
@@ -66,12 +80,12 @@ struct Placed {
     slot: usize,
     /// The owners, then the former owners from the latest back, then the nodes that rank highest.
     route: Nodes<LONGEST_ROUTE>,
-    /// How many at the start of the route are or were owners.
+    /// How many at the start of the route are owners.
+    owners: usize,
+    /// How many at its start are or were.
     ever_owners: usize,
-    /// How many at its start would be owners without a loss of nodes too, if there has been one.
-    survivors: Option<usize>,
-    /// The rounds that ask the second owner first, if it can be expected to have a copy.
-    second_turn: Option<Turn>,
+    /// The sides of the owners that would be owners without a loss of nodes too. The others replace lost ones.
+    sides: ArrayVec<u8, MOST_OWNERS>,
 }
 
 /// What has become of the nodes of an earlier placement.
@@ -141,34 +155,32 @@ impl Placement {
             nodes.iter().filter_map(index).filter(is_warm).map(|node| node as u32).collect()
         };
         let ranked = previous.filter(|_| are_same_members).map_or(&[][..], |it| &it.slots);
-        let (slots, loads) = assign_slots(members, lineup, ranked);
+        let slots = assign_slots(&spread, lineup, ranked);
         let place = |(index, &(id, slot)): (usize, &(ObjectId, usize))| {
-            let (known, ranking) = (known.get(&id), &slots[slot].ranking);
-            let staying = before_loss.as_ref().map(|it| {
-                let route = &it.parts[index].route;
-                let mut owners = still_warm(&route[..OWNERS.min(route.len())], &it.members);
-                // A node that was taken for lost may be heard of again while it leaves.
-                owners.retain(|node| !members.leaving().contains(&(*node as usize)));
-                owners
-            });
-            let survivors = staying.as_ref().map(Nodes::len);
-            let mut route = staying.unwrap_or_default();
-            let mut assigned = slots[slot].assigned.clone();
-            assigned.sort_by_key(|node| loads.clashes(*node, &route));
-            extend(&mut route, assigned.iter().copied(), OWNERS);
-            let is_whole = spread.holds_two_copies() && survivors.is_none_or(|it| it == OWNERS);
-            let second_turn = is_whole.then(|| second_turn(&route, members, &loads)).flatten();
+            let (known, Slot { ranking, assigned, .. }) = (known.get(&id), &slots[slot]);
+            let (mut route, sides): (Nodes<LONGEST_ROUTE>, _) = match &before_loss {
+                Some(it) => it.survivors(index, members).unzip(),
+                None => assigned.iter().copied().zip(spread.sides().of_owners(assigned)).unzip(),
+            };
+            let mut replacements = assigned.clone();
+            replacements.sort_by_key(|node| spread.sides().clashes(*node, &route));
+            extend(&mut route, replacements.into_iter(), assigned.len());
+            let owners = route.len();
             let former = match (known, &established) {
                 (Some(known), _) => still_warm(known.former_owners(), before),
                 (None, Some(it)) => still_warm(it.parts[index].former_owners(), &it.members),
                 (None, None) => Nodes::new(),
             };
-            extend(&mut route, former.into_iter(), LONGEST_ROUTE - OWNERS);
+            let most_owners = 2 * owners.max(LEAST_OWNERS) + 1;
+            extend(&mut route, former.into_iter(), most_owners);
             let ever_owners = route.len();
-            let others = ranking.iter().take(STAND_INS).chain(&assigned);
-            extend(&mut route, others.copied(), LONGEST_ROUTE);
-            Placed { id, slot, route, ever_owners, survivors, second_turn }
+            let others = ranking.iter().take(STAND_INS).chain(assigned);
+            extend(&mut route, others.copied(), most_owners + 2);
+            Placed { id, slot, route, owners, ever_owners, sides }
         };
+        let usual = before_loss.as_ref().map_or(&spread, |it| &it.spread);
+        let size = |side| usual.sides().sizes.get(side).map_or(1.0, |size| *size as f64);
+        let side_weights = std::array::from_fn(size);
         let on_seats = spread.has_groups().then(|| {
             let previous = previous.and_then(|it| it.on_seats.as_deref());
             Box::new(Self::on(Spread::whole(spread.seats()), lineup, previous))
@@ -179,9 +191,19 @@ impl Placement {
             slots,
             on_seats,
             before_loss,
-            is_starting: !spread.members().is_serving(),
+            side_weights,
             spread,
         }
+    }
+
+    /// Those owners of the part at `index` that are among the `members`, by their indexes there, with their
+    /// sides. A node that was taken for lost may be heard of again while it leaves, and then owns nothing.
+    fn survivors(&self, index: usize, members: &Members) -> impl Iterator<Item = (u32, u8)> {
+        let Placed { route, sides, .. } = &self.parts[index];
+        route.iter().zip(sides).filter_map(|(node, side)| {
+            let node = members.index_of(self.members.node(*node as usize))?;
+            (node < members.nodes().len()).then_some((node as u32, *side))
+        })
     }
 
     /// The same on all the `members`, for `parts` that have weights and no slots.
@@ -201,7 +223,81 @@ impl Placement {
 
     /// Whether the node at `rank` on the route of the part at `index` has turns beside its first owner.
     pub fn takes_turns(&self, index: u32, rank: usize) -> bool {
-        rank == 1 && self.second_turn(index).is_some()
+        self.spread.room() != Room::Lacking
+            && (1..self.parts[index as usize].sides.len()).contains(&rank)
+    }
+
+    /// What that node is to the part.
+    pub fn standing(&self, index: u32, rank: usize) -> Standing {
+        match rank {
+            0 => Standing::First,
+            _ if rank < self.parts[index as usize].owners => Standing::Owner,
+            _ => Standing::Other,
+        }
+    }
+
+    /// The table's home and groups.
+    pub fn spread(&self) -> &Spread {
+        &self.spread
+    }
+
+    /// Whether some parts have one copy although no node is yet to make its own.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.before_loss.as_deref().unwrap_or(self).spread.room() != Room::Ample
+            && self.members().count(LifeStage::Joining) == 0
+    }
+
+    /// The order of the sides for a round with this random `seed`.
+    pub(crate) fn turn(&self, seed: u64) -> Turn {
+        // Of waits that are drawn like this, each is the least with a chance in proportion to its weight.
+        let wait = |side: usize| {
+            let draw = u128::from_le_bytes(ObjectId::derived((seed, side)).0) as u32;
+            -((f64::from(draw) + 1.0) / 2f64.powi(32)).ln() / self.side_weights[side]
+        };
+        if self.spread.room() != Room::Lacking {
+            Turn(std::array::from_fn(|side| wait(side) as f32))
+        } else {
+            Turn::FIRST
+        }
+    }
+
+    /// The route of the part at `index`: its owners, and then the nodes that may stand in for them.
+    pub fn nodes(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.parts[index as usize].route.iter().map(|node| self.members.node(*node as usize))
+    }
+
+    /// The node at `rank` on that route.
+    pub fn seat(&self, index: u32, rank: usize) -> Seat {
+        let Placed { route, owners, ever_owners, sides, .. } = &self.parts[index as usize];
+        let node = route[rank] as usize;
+        let is_settled = rank < sides.len() || (*owners..*ever_owners).contains(&rank);
+        Seat {
+            node: self.members.node(node),
+            is_owner: rank < *owners,
+            is_likely_warm: is_settled && self.members.profile(node).stage != LifeStage::Joining,
+        }
+    }
+
+    /// The nodes of that route that may be made to read the store, in an order that every node agrees on.
+    /// Former owners may not, since they follow from one node's history. One that was cut off has owned everything.
+    pub(crate) fn readers(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        let Placed { route, owners, slot, .. } = &self.parts[index as usize];
+        let stand_ins = self.slots[*slot].ranking.iter().take(STAND_INS);
+        let others = stand_ins.filter(|node| route[*owners..].contains(node));
+        route[..*owners].iter().chain(others).map(|node| self.members.node(*node as usize))
+    }
+
+    /// Likewise, the nodes to go on with when all of those have failed.
+    pub(crate) fn further_readers(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        let name = self.slots[self.parts[index as usize].slot].name;
+        let ranked = self.members.ranking(name, FURTHEST_RANK).map(|it| self.members.node(it));
+        ranked.filter(move |node| !self.readers(index).contains(node))
+    }
+
+    /// The node of a `group` that answers for the part at `index`, once it has a copy.
+    pub fn replica(&self, index: u32, group: usize) -> Option<Seat> {
+        let node = self.spread.seated(self.seat_of(index)?, group)?;
+        Some(Seat { node, is_owner: true, is_likely_warm: false })
     }
 
     /// How many nodes the parts are placed on.
@@ -221,13 +317,14 @@ impl Placement {
 
     /// The owners of the part at `index`, the first owner first.
     pub fn owners(&self, index: u32) -> impl Iterator<Item = NodeId> {
-        self.nodes(index).take(OWNERS)
+        self.nodes(index).take(self.parts[index as usize].owners)
     }
 
     /// Those that copy the part at `index` if it is new: its owners, and one of those that it would
     /// have had before nodes began to join and leave. Others may not have heard of that yet.
     pub fn receivers(&self, index: u32) -> impl Iterator<Item = NodeId> {
-        self.nodes(index).take(self.parts[index as usize].ever_owners.min(OWNERS + 1))
+        let Placed { owners, ever_owners, .. } = self.parts[index as usize];
+        self.nodes(index).take(ever_owners.min(owners + 1))
     }
 
     /// Where `node` stands on the route of the part at `index`. The first owner stands at 0.
@@ -242,67 +339,36 @@ impl Placement {
             Some((index as u32, part.route.iter().position(|other| Some(*other) == node)?))
         })
     }
-}
 
-impl Routes for Placement {
-    fn id(&self, item: u32) -> ObjectId {
-        self.parts[item as usize].id
+    /// The name of the part at `index`.
+    pub fn id(&self, index: u32) -> ObjectId {
+        self.parts[index as usize].id
     }
 
-    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
-        self.parts[item as usize].route.iter().map(|node| self.members.node(*node as usize))
-    }
-
-    fn second_turn(&self, item: u32) -> Option<Turn> {
-        self.parts[item as usize].second_turn
-    }
-
-    /// The nodes that replace lost owners copy only while they are idle, which they may not be for long.
-    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
-        let Placed { ever_owners, survivors, .. } = self.parts[item as usize];
-        let replaces = |rank| survivors.is_some_and(|left| (left..OWNERS).contains(&rank));
-        self.rank_of(node, item).is_some_and(|rank| rank < ever_owners && !replaces(rank))
-    }
-
-    /// Former owners may not, since they follow from one node's history. One that was cut off has
-    /// owned everything.
-    fn may_read(&self, item: u32, node: NodeId) -> bool {
-        let Placed { route, slot, .. } = &self.parts[item as usize];
-        let ranking = &self.slots[*slot].ranking;
-        let mut agreed = route.iter().take(OWNERS).chain(ranking.iter().take(STAND_INS));
-        agreed.any(|other| self.members.node(*other as usize) == node)
-    }
-
-    fn is_starting(&self) -> bool {
-        self.is_starting
-    }
-
-    fn spread(&self) -> Option<&Spread> {
-        self.spread.has_groups().then_some(&self.spread)
-    }
-
-    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
-        self.spread.seated(self.seat_of(item)?, group)
-    }
-
-    fn further_nodes(&self, item: u32) -> Vec<NodeId> {
-        let has_had_its_turn =
-            |node: &NodeId| self.may_read(item, *node) && self.rank_of(*node, item).is_some();
-        let name = self.slots[self.parts[item as usize].slot].name;
-        let ranked = self.members.ranking(name, FURTHEST_RANK);
-        ranked.map(|node| self.members.nodes()[node]).filter(|it| !has_had_its_turn(it)).collect()
+    /// The seats of its route, in the order of a `turn`.
+    pub fn seats(&self, index: u32, turn: Turn) -> impl Iterator<Item = Seat> {
+        let Placed { route, owners, ever_owners, sides, .. } = &self.parts[index as usize];
+        // Former owners share the turns too, while they answer for the present ones.
+        let side =
+            move |rank: usize| sides.get(rank).map_or(rank % owners, |side| usize::from(*side));
+        let in_turn = move |ranks: Range<usize>| {
+            let mut ranks: ArrayVec<_, LONGEST_ROUTE> = ranks.collect();
+            ranks.sort_by(|a, b| turn.0[side(*a)].total_cmp(&turn.0[side(*b)]));
+            ranks
+        };
+        let groups = [0..sides.len(), sides.len()..*owners, *owners..*ever_owners];
+        let ranks = groups.into_iter().flat_map(in_turn).chain(*ever_owners..route.len());
+        ranks.map(move |rank| self.seat(index, rank))
     }
 }
 
 /// Chooses the owners of each slot in turn. Those that are `ranked` on the same members keep their rankings.
-fn assign_slots<'a>(
-    members: &'a Members,
-    lineup: &Lineup,
-    ranked: &[Slot],
-) -> (Vec<Slot>, Loads<'a>) {
+fn assign_slots(spread: &Spread, lineup: &Lineup, ranked: &[Slot]) -> Vec<Slot> {
+    let members = spread.home();
     let rankings: HashMap<_, _> = ranked.iter().map(|slot| (slot.name, &slot.ranking)).collect();
     let founding = lineup.slots.iter().take(lineup.founding);
-    let (mut loads, mut total) = (Loads::new(members, founding.map(|(_, size)| *size).sum()), 0.0);
+    let founding = founding.map(|(_, size)| *size).sum();
+    let (mut loads, mut total) = (Loads::new(members, spread.sides(), founding), 0.0);
     let assign = |(index, &(name, size)): (usize, &(ObjectId, u64))| {
         let ranking = match rankings.get(&name) {
             Some(ranking) => Nodes::clone(ranking),
@@ -311,23 +377,11 @@ fn assign_slots<'a>(
         let weight = size.max(1) as f64;
         total += weight;
         if index >= lineup.founding {
-            loads.make_room(total, weight);
+            loads.make_room(total);
         }
         Slot { name, assigned: loads.assign(name, weight, &ranking), ranking }
     };
-    (lineup.slots.iter().enumerate().map(assign).collect(), loads)
-}
-
-/// The rounds that ask the second of these `owners` first. A node that is joining has no turn.
-fn second_turn(owners: &[u32], members: &Members, loads: &Loads) -> Option<Turn> {
-    let &[first, second] = owners else { return None };
-    let is_joining = |node: u32| members.profile(node as usize).stage == LifeStage::Joining;
-    match (is_joining(first), is_joining(second)) {
-        (_, true) => None,
-        (true, _) => Some(Turn::Every),
-        _ if loads.side(second) < loads.side(first) => Some(Turn::Left),
-        _ => Some(Turn::Right),
-    }
+    lineup.slots.iter().enumerate().map(assign).collect()
 }
 
 /// Adds those of `nodes` that `route` lacks, until it has `length` nodes.

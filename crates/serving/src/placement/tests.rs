@@ -1,5 +1,5 @@
 use itertools::Itertools;
-use lakepin_cluster::Profile;
+use lakepin_cluster::{Capacity, Profile};
 
 use super::*;
 
@@ -106,7 +106,7 @@ fn only_a_loss_lets_history_choose_owners_and_former_owners_follow_while_they_ar
         has_lost = next.width() < previous.width() || has_lost && next.width() == previous.width();
         let (owners, fresh) = (owners_in(&next), place(&members, items));
         assert!(has_lost || owners == fresh);
-        for ranks in 1..=OWNERS {
+        for ranks in 1..=LEAST_OWNERS {
             let most = |placed| sorted_loads(&members, placed, ranks).pop().unwrap();
             assert!(2 * most(&owners) <= 3 * most(&fresh));
         }
@@ -164,11 +164,80 @@ fn a_turn_asks_half_of_the_nodes_and_each_owner_has_one_of_the_two() {
     let cases = [(members(4), 2), (members(7), 4), (zoned(&[2; 3]), 3), (zoned(&[11, 11, 10]), 17)];
     for (members, most) in cases.into_iter().chain([(zoned(&[5, 5]), 5)]) {
         let placement = Placement::new(&members, &equal_items(0, 500), None);
-        for turn in [Turn::Left, Turn::Right] {
-            let rank = |item| usize::from(placement.second_turn(item).unwrap() == turn);
-            let asked = (0..500).map(|item| placement.nodes(item).nth(rank(item)));
+        for turn in [Turn([0.0, 1.0, 1.0]), Turn([1.0, 0.0, 1.0])] {
+            let asked = (0..500).map(|item| placement.seats(item, turn).next().unwrap().node);
             assert_eq!(asked.unique().count(), most);
         }
+    }
+}
+
+const GIB: u64 = 1 << 30;
+
+/// 200 parts of a table of 8 GiB, on so many nodes in each zone that have disks of so many MiB.
+fn on_disks(sizes: &[u16], disk_mib: u32, previous: Option<&Placement>) -> Placement {
+    let member = |(zone, number): (usize, u16)| {
+        let node = NodeId(([127, 0, 0, 1], 100 * zone as u16 + number).into());
+        let size = Capacity { disk_mib, ..Capacity::default() };
+        (node, Profile { size, zone: Some(zone as u32), ..Profile::new(node, None, None) })
+    };
+    let nodes =
+        sizes.iter().enumerate().flat_map(|(zone, size)| (0..*size).map(move |it| (zone, it)));
+    let spread =
+        Spread::new(&Arc::new(nodes.map(member).collect()), ObjectId::derived(0), 8 * GIB, None);
+    Placement::on(spread, &Lineup::of(&equal_items(0, 200)), previous)
+}
+
+fn zone_of(node: NodeId) -> u16 {
+    node.0.port() / 100
+}
+
+/// H454.
+#[test]
+fn three_zones_with_room_hold_an_even_copy_each_and_a_round_keeps_to_one() {
+    let placement = on_disks(&[8, 8, 7], 1800, None);
+    let owners = owners_in(&placement);
+    assert!(owners.iter().all(|it| it.iter().copied().map(zone_of).sorted().eq(0..3)));
+    let held = owners.iter().flatten().counts();
+    assert!(held.iter().all(|(node, count)| *count <= if zone_of(**node) == 2 { 31 } else { 27 }));
+    assert!(sorted_loads(placement.members(), &owners, 1)[22] <= 10);
+    let zone_in_turn = |seed| {
+        let first =
+            |item| zone_of(placement.seats(item, placement.turn(seed)).next().unwrap().node);
+        (0..200).map(first).all_equal_value().unwrap()
+    };
+    let turns = (0..2300).map(zone_in_turn).counts();
+    assert!([800, 800, 700].iter().zip(0..).all(|(even, zone)| turns[&zone].abs_diff(*even) < 70));
+    assert_eq!(placement.spread().lacking_for_three_copies(), 0);
+}
+
+#[test]
+fn without_that_room_there_are_two_owners_and_the_lack_is_known() {
+    let placement = on_disks(&[8; 3], 1024, None);
+    assert!(
+        owners_in(&placement).iter().all(|it| it.len() == 2 && zone_of(it[0]) != zone_of(it[1]))
+    );
+    assert_eq!(placement.spread().lacking_for_three_copies() / GIB, 9);
+    assert_eq!(on_disks(&[8; 2], 9000, None).spread().lacking_for_three_copies(), 0);
+}
+
+#[test]
+fn nothing_is_copied_for_a_lost_zone_also_by_a_node_that_knows_of_no_loss() {
+    let usual = on_disks(&[8; 3], 1800, None);
+    for previous in [Some(&usual), None] {
+        let during = owners_in(&on_disks(&[8, 8], 1800, previous));
+        assert!(
+            new_copies(&owners_in(&usual), &during) == 0 && during.iter().all(|it| it.len() == 2)
+        );
+    }
+}
+
+#[test]
+fn the_nodes_of_one_zone_come_and_go_without_moving_the_copy_of_the_next() {
+    let in_zone_1 =
+        |it| owners_in(&it).concat().into_iter().filter(|it| zone_of(*it) == 1).collect_vec();
+    let usual = in_zone_1(on_disks(&[8; 3], 1800, None));
+    for size in 1..12 {
+        assert_eq!(in_zone_1(on_disks(&[8, 8, size], 1800, None)), usual);
     }
 }
 
@@ -216,7 +285,11 @@ fn after_any_history_of_members_each_part_has_two_owners_that_stay() {
             let next = Placement::new(&members, &items, placement.as_ref());
             for owners in owners_in(&next) {
                 let staying = owners.iter().filter(|node| members.contains(**node));
-                assert_eq!(staying.unique().count(), OWNERS.min(members.nodes().len()), "{seed}");
+                assert_eq!(
+                    staying.unique().count(),
+                    LEAST_OWNERS.min(members.nodes().len()),
+                    "{seed}"
+                );
             }
             placement = Some(next);
         }

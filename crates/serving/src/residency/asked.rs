@@ -2,8 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::Role;
-use crate::placement::OWNERS;
+use crate::placement::Standing;
 
 /// A part that a node has not been asked about for this long is being answered elsewhere.
 const ASKED_FOR: Duration = Duration::from_secs(2);
@@ -67,22 +66,12 @@ impl Asked {
         now.saturating_duration_since(self.last) < USED_FOR
     }
 
-    /// Whether the node at `rank` on the part's route should hold all its `bytes`. The second owner
-    /// copies them only once the calls have lasted as long as that takes, since the first may just
-    /// have paused. Later nodes wait longer, since they share the cold calls only until an earlier one is warm.
-    pub fn is_worth_holding(&self, rank: usize, bytes: u64) -> bool {
-        let bytes = if rank < OWNERS { bytes } else { bytes.max(LEAST_COPY_BYTES) };
+    /// Whether a node of this `standing` should hold all the part's `bytes`. Any but the first owner copies
+    /// them only once the calls have lasted as long as that takes, since the first may just have paused.
+    pub fn is_worth_holding(&self, standing: Standing, bytes: u64) -> bool {
+        let bytes = if standing == Standing::Other { bytes.max(LEAST_COPY_BYTES) } else { bytes };
         let copied = COPY_RATE * self.lasted().as_secs_f64();
-        rank == 0 || !self.was_cold || bytes as f64 * (rank + 1) as f64 / 2.0 <= copied
-    }
-
-    /// The role that these calls, which an owner could answer too, give the node at `rank`. It is a second
-    /// owner at once if one `is_owner_silent`. Beside two that are only slow, the calls must outlast a copy.
-    pub fn sought_role(&self, rank: usize, bytes: u64, is_owner_silent: bool) -> Option<Role> {
-        match rank < OWNERS || is_owner_silent {
-            true => Some(Role::StandsBy),
-            false => self.is_worth_holding(rank, bytes).then_some(Role::Relieves),
-        }
+        standing == Standing::First || !self.was_cold || bytes as f64 <= copied
     }
 
     fn lasted(&self) -> Duration {
@@ -99,13 +88,20 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// Takes in a call, and returns whether the node should now plan again. One
-    /// query is no reason for a copy, since a coordinator only guesses that the owners need help.
+    /// Takes in that a coordinator's load has called for it, and returns whether the node should now plan
+    /// again. Once is no reason for a copy, since a coordinator only guesses that the owners need help.
     pub fn note_call(&mut self, now: Instant) -> bool {
         let (was_needed, calls) = (self.is_needed(now), Asked::again(self.calls, 1, now, false));
         self.calls = Some(calls);
         self.needed = self.calls.filter(|calls| calls.lasted() > ASKED_FOR).or(self.needed);
         self.is_needed(now) && !was_needed
+    }
+
+    /// Takes in a call that it has answered. That keeps a replica, and starts none.
+    pub fn note_use(&mut self, now: Instant) {
+        if self.is_needed(now) {
+            self.needed = Some(Asked::again(None, 1, now, false));
+        }
     }
 
     /// Whether it is to.
@@ -124,36 +120,38 @@ mod tests {
         let (mut earlier, mut plans) = (None, Vec::new());
         for ms in 0..1000 {
             let asked = Asked::again(earlier, 1, start + Duration::from_millis(ms), true);
-            plans.extend(asked.is_news(earlier).then(|| asked.is_worth_holding(1, large)));
+            plans.extend(
+                asked.is_news(earlier).then(|| asked.is_worth_holding(Standing::Owner, large)),
+            );
             earlier = Some(asked);
         }
         assert_eq!(plans, [false, false, false, true]);
     }
 
-    /// H450.
-    #[test]
-    fn one_call_beside_two_slow_owners_calls_for_no_third_copy() {
-        let (once, bytes) = (Asked::again(None, 1, Instant::now(), true), 750 << 20);
-        assert_eq!(once.sought_role(2, bytes, false), None);
-        assert_eq!(once.sought_role(2, bytes, true), Some(Role::StandsBy));
-    }
-
     #[test]
     fn a_large_part_is_copied_only_for_calls_that_go_on() {
+        use Standing::*;
         let (start, second, large) = (Instant::now(), Duration::from_secs(1), 500 << 20);
         let once = Asked::again(None, 1, start, true);
-        assert!(once.is_worth_holding(1, 10 << 20) && !once.is_worth_holding(1, large));
-        assert!(Asked::again(None, 1, start, false).is_worth_holding(1, large));
-        assert!(once.is_worth_holding(0, large) && !once.is_worth_holding(2, large));
-        assert!(!once.is_worth_holding(2, 10 << 20));
+        assert!(once.is_worth_holding(Owner, 10 << 20) && !once.is_worth_holding(Owner, large));
+        assert!(Asked::again(None, 1, start, false).is_worth_holding(Owner, large));
+        assert!(once.is_worth_holding(First, large) && !once.is_worth_holding(Other, 10 << 20));
         let thrice =
             (1..3).fold(once, |it, at| Asked::again(Some(it), 1, start + at * second, true));
-        assert!(thrice.is_worth_holding(1, large) && !thrice.is_worth_holding(3, large));
-        let often =
-            (3..5).fold(thrice, |it, at| Asked::again(Some(it), 1, start + at * second, true));
-        assert!((0..=3).all(|rank| often.is_worth_holding(rank, large)));
-        assert!(
-            !Asked::again(Some(thrice), 1, start + 9 * second, true).is_worth_holding(1, large)
-        );
+        assert!(thrice.is_worth_holding(Other, large));
+        let much_later = Asked::again(Some(thrice), 1, start + 9 * second, true);
+        assert!(!much_later.is_worth_holding(Owner, large));
+    }
+
+    /// H373.
+    #[test]
+    fn calls_that_a_node_answers_keep_its_replica_and_start_none() {
+        let (start, mut demand) = (Instant::now(), Demand::default());
+        let at = |second| start + Duration::from_secs(second);
+        (0..9).for_each(|second| demand.note_use(at(second)));
+        assert!(!demand.is_needed(at(9)));
+        assert!((9..12).any(|second| demand.note_call(at(second))));
+        demand.note_use(at(600));
+        assert!(demand.is_needed(at(1100)) && !demand.is_needed(at(1300)));
     }
 }

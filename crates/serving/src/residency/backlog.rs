@@ -58,9 +58,7 @@ pub enum Urgency {
     Awaited,
     /// No query does, but the node is to answer for it, or is not ready without it.
     Later,
-    /// None does, but calls that another node has no time for are being declined. It is made in idle time.
-    Sought,
-    /// Nobody does, since another node answers meanwhile. Likewise.
+    /// Nobody does, since other nodes answer meanwhile. It is made in idle time.
     Spare,
 }
 
@@ -76,16 +74,12 @@ impl Urgency {
 
     /// That of a copy for `role`. A second copy is spare, unless the node `is_counted_on` for it. That is
     /// so if it has turns at the part, or is joining: the next node may be stopped as soon as it is ready.
-    pub fn of_copy(self, role: Role, is_counted_on: bool, is_sought: bool) -> Self {
-        let is_spare = matches!(role, Role::StandsBy | Role::Relieves) && !is_counted_on;
-        match self == Self::Later && is_spare {
-            true if is_sought => Self::Sought,
-            true => Self::Spare,
-            false => self,
-        }
+    pub fn of_copy(self, role: Role, is_counted_on: bool) -> Self {
+        let is_spare = self == Self::Later && role == Role::StandsBy && !is_counted_on;
+        if is_spare { Self::Spare } else { self }
     }
 
-    /// Whether such work gives way to queries.
+    /// Whether such work gives way to queries. Such a copy also waits for a busy peer, and leaves them the store.
     pub fn yields(self) -> bool {
         self >= Self::Later
     }
@@ -93,12 +87,6 @@ impl Urgency {
     /// Whether such a copy may come from a peer. One that has what queries miss here is in trouble itself.
     pub fn asks_peers(self) -> bool {
         self != Self::Missed
-    }
-
-    /// Whether such a copy waits for a peer that is too busy to send it, and does not read the store.
-    /// While all the `members` start, the store is left to the first owners.
-    pub fn awaits_busy_peer(self, members: &Members, is_first_owner: bool) -> bool {
-        self.yields() && !is_first_owner && !members.is_serving()
     }
 
     /// Whether it takes its [`Self::least_time`]. The first copies of such a start hold up no query.
@@ -115,7 +103,7 @@ impl Urgency {
         let (fills_up_to, least_rate) = match self {
             Self::Missed | Self::Awaited => return Duration::ZERO,
             Self::Later => (1.0, 16e6),
-            Self::Sought | Self::Spare => (0.6, 2e6),
+            Self::Spare => (0.6, 2e6),
         };
         let cores = f64::from(cores.max(1));
         let rate = (fills_up_to - busy_cores / cores) * BYTES_PER_CORE_SECOND;

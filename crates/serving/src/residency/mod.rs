@@ -13,7 +13,7 @@ mod settling;
 
 pub use asked::{Asked, Demand};
 pub use backlog::{Backlog, Lane, ResidencyJob, Urgency};
-pub use pace::ReadPace;
+pub use pace::{ReadPace, SendPace};
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_lacking, room_left};
 pub use ration::{READING_BYTES, Ration};
 pub use settling::Settling;
@@ -22,8 +22,8 @@ use std::time::Duration;
 
 /// A node plans at least this often, which mends what failed or was evicted.
 pub const PLAN_EVERY: Duration = Duration::from_secs(2);
-/// A node whose calls wait this long for a core sends its peers no copies. After a fault, the warm nodes
+/// A node whose calls wait this long for a core sends copies at a [`SendPace`]. After a fault, the warm nodes
 /// are also the busiest.
 pub const BUSY_FROM: Duration = Duration::from_millis(10);
-/// A copy that waits for such a node asks again after this long.
+/// A copy that such a node has refused asks again after this long.
 pub const BUSY_PEER_PAUSE: Duration = Duration::from_millis(250);

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use crate::placement::OWNERS;
+use crate::placement::{LEAST_OWNERS, Standing};
 
 /// How much of the disk parts may fill. Queries stall if they come to need one that is missing.
 const PARTS_PERCENT: u64 = 99;
@@ -29,14 +29,12 @@ pub enum Role {
     Replicates,
     /// It has no use for this itself, but its peers copy it from here.
     Supplies,
-    /// It is the second owner of a new part, and has the room to take turns with the first.
+    /// It is another owner of a new part, and has the room to take turns with the first.
     JoinsIn,
-    /// It is the second owner, or stands next to the only one that is left.
+    /// It is another owner.
     StandsBy,
-    /// It will be the second owner of a merge that is announced.
+    /// It will be another owner of a merge that is announced.
     WillStandBy,
-    /// It is asked although an owner could answer, since both owners are slow. It gets only the room that is left over.
-    Relieves,
     /// It has a copy from earlier, which is of use if the owners fail.
     HasCopy,
 }
@@ -62,16 +60,17 @@ impl Role {
         matches!(self, Self::WillAnswer | Self::WillStandBy)
     }
 
-    /// The role of the node that stands at `rank` on a part's route, if it has any.
-    pub fn of(rank: usize, tense: Tense, is_asked: bool, has_copy: bool) -> Option<Self> {
-        match (tense, rank) {
-            (Tense::Coming, 0) => Some(Self::WillAnswer),
-            (Tense::Coming, ..OWNERS) => Some(Self::WillStandBy),
-            (Tense::New, 0) => Some(Self::Answers),
-            (Tense::Current | Tense::Leaving, 0) if is_asked || has_copy => Some(Self::Answers),
+    /// The role of a node of this `standing` on a part's route, if it has any.
+    pub fn of(standing: Standing, tense: Tense, is_asked: bool, has_copy: bool) -> Option<Self> {
+        use Standing::{First, Owner};
+        match (tense, standing) {
+            (Tense::Coming, First) => Some(Self::WillAnswer),
+            (Tense::Coming, Owner) => Some(Self::WillStandBy),
+            (Tense::New, First) => Some(Self::Answers),
+            (Tense::Current | Tense::Leaving, First) if is_asked || has_copy => Some(Self::Answers),
             _ if is_asked => Some(Self::StandsIn),
-            (_, 0) => Some(Self::TakesOver),
-            (Tense::Current | Tense::New | Tense::Staying, ..OWNERS) => Some(Self::StandsBy),
+            (_, First) => Some(Self::TakesOver),
+            (Tense::Current | Tense::New | Tense::Staying, Owner) => Some(Self::StandsBy),
             _ => has_copy.then_some(Self::HasCopy),
         }
     }
@@ -92,15 +91,10 @@ impl Role {
         }
     }
 
-    /// Whether the part has two owners beside this node.
-    pub fn is_third(self) -> bool {
-        matches!(self, Self::Relieves | Self::HasCopy)
-    }
-
-    /// The role for a further copy of a part, which has owners of its own.
+    /// The role for a further copy of a part, which has owners of its own. Two of them hold it.
     pub fn of_further_copy(rank: usize, tense: Tense) -> Option<Self> {
         let role = if tense == Tense::Coming { Self::WillAnswer } else { Self::Replicates };
-        (rank < OWNERS).then_some(role)
+        (rank < LEAST_OWNERS).then_some(role)
     }
 }
 
@@ -172,7 +166,7 @@ pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
         let of_columns = &mut of_columns[usize::from(role == Role::Answers)];
         let (taken, limit) = match (holding, role) {
             (Holding::PageMaps, _) => (&mut in_memory, budgets.page_maps),
-            _ if role.is_third() => (&mut on_disk, disk(OTHERS_PERCENT)),
+            (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
             (Holding::Columns, _) => {
                 let limit: u64 = on_disk + disk(COLUMNS_PERCENT) - *of_columns;
                 (&mut on_disk, limit.min(disk(PARTS_PERCENT)))
@@ -200,15 +194,14 @@ pub fn room_left(wants: &[Want], grants: &[u64], disk: u64) -> u64 {
 
 /// How much more disk the node would need for all that it owns, beside these `grants`.
 pub fn room_lacking(wants: &[Want], grants: &[u64]) -> u64 {
-    let is_owned = |it: &Want| it.role != Role::Supplies && !it.role.is_third();
+    let is_owned = |it: &Want| !matches!(it.role, Role::Supplies | Role::HasCopy);
     let owned =
         wants.iter().zip(grants).filter(|(it, _)| is_owned(it) && it.holding != Holding::PageMaps);
     owned.map(|(want, granted)| want.bytes - granted).sum()
 }
 
 /// The narrow columns that a node answers for come first. Spare ones come before spare parts, since
-/// they are an eighth of the bytes and take more CPU time to replace. A third copy displaces only
-/// another that is idle, or else slow hosts would keep all nodes copying.
+/// they are an eighth of the bytes and take more CPU time to replace.
 fn claim(want: &Want) -> impl Ord + use<> {
     let demand = match want.role {
         Role::StandsIn if want.is_held => 2 * want.calls_per_second as u64 + CHANCE_CALLS,
@@ -216,11 +209,14 @@ fn claim(want: &Want) -> impl Ord + use<> {
         _ => 0,
     };
     let is_part = want.holding == Holding::Part;
-    let (role, is_in_use) = match want.role {
-        Role::Relieves => (Role::HasCopy, true),
-        role => (role, want.is_in_use),
-    };
-    (!want.is_answered_columns(), role, is_part, Reverse(demand), !is_in_use, !want.is_held)
+    (
+        !want.is_answered_columns(),
+        want.role,
+        is_part,
+        Reverse(demand),
+        !want.is_in_use,
+        !want.is_held,
+    )
 }
 
 #[cfg(test)]
@@ -271,20 +267,6 @@ mod tests {
         assert_eq!(plan(&[part(true, false), part(true, true)], BUDGETS), [0, 600]);
     }
 
-    /// H450.
-    #[test]
-    fn a_third_copy_displaces_no_second_one_and_no_third_one_that_is_in_use() {
-        let sought = want(Holding::Part, Role::Relieves, 600);
-        let beside = |role, is_in_use, is_held| {
-            let other = Want { is_in_use, is_held, ..want(Holding::Part, role, 600) };
-            plan(&[sought, other], BUDGETS)
-        };
-        assert_eq!(beside(Role::StandsBy, false, false), [0, 600]);
-        assert_eq!(beside(Role::WillStandBy, false, false), [0, 600]);
-        assert_eq!(beside(Role::HasCopy, true, true), [0, 600]);
-        assert_eq!(beside(Role::HasCopy, false, true), [600, 0]);
-    }
-
     #[test]
     fn a_stand_in_gives_up_a_spare_copy_for_a_part_that_is_asked_for_much_more() {
         let part = |calls_per_second, is_held| Want {
@@ -302,7 +284,7 @@ mod tests {
         let part = |tense, is_old| Want {
             is_in_use: is_old,
             is_held: is_old,
-            ..want(Holding::Part, Role::of(0, tense, false, is_old).unwrap(), 400)
+            ..want(Holding::Part, Role::of(Standing::First, tense, false, is_old).unwrap(), 400)
         };
         let wants =
             [part(Tense::Staying, true), part(Tense::New, false), part(Tense::Leaving, true)];
@@ -336,11 +318,14 @@ mod tests {
 
     #[test]
     fn a_former_owner_keeps_what_it_is_asked_about_before_it_takes_over_anything() {
-        let part = |rank, is_old| Want {
+        let part = |standing, is_old| Want {
             is_held: is_old,
-            ..want(Holding::Part, Role::of(rank, Tense::Current, is_old, is_old).unwrap(), 900)
+            ..want(Holding::Part, Role::of(standing, Tense::Current, is_old, is_old).unwrap(), 900)
         };
         let columns = want(Holding::Columns, Role::Answers, 200);
-        assert_eq!(plan(&[part(0, false), part(2, true), columns], BUDGETS), [0, 900, 90]);
+        assert_eq!(
+            plan(&[part(Standing::First, false), part(Standing::Other, true), columns], BUDGETS),
+            [0, 900, 90]
+        );
     }
 }

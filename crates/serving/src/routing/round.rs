@@ -11,10 +11,9 @@ use itertools::Itertools;
 use lakepin_cluster::NodeId;
 
 use super::Routes;
-use super::choice::{COLD, COLD_WORK, Choice, ChoiceLimits, Chooser, View};
-use super::router::Lack;
+use super::choice::{COLD, Choice, ChoiceLimits, Chooser, View};
+use super::copies::Lack;
 use super::work::RoundWork;
-use crate::owners::OWNERS;
 
 /// Longer than the waves of a cold call, so that only a stalled one is doubled.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
@@ -96,8 +95,8 @@ struct Attempt {
     backups: Range<usize>,
     /// Whether the backups ask the same node about one item each.
     is_split: bool,
-    /// How much longer it was expected to take when it was last found overdue.
-    overdue_by: Option<Duration>,
+    /// Whether it has been doubled for stalling.
+    is_doubled: bool,
     verdict: Option<CallEnd>,
     progress: AttemptProgress,
 }
@@ -141,7 +140,7 @@ impl<R: Routes> Round<R> {
 
     /// Whether every item has its outcome, or one has failed that the round cannot go on without.
     pub fn is_done(&self) -> bool {
-        self.open_attempts == 0 || (self.has_failed && self.work.isolate_from.is_none())
+        self.open_attempts == 0 || (self.has_failed && !self.work.partial)
     }
 
     /// Whether every item has been answered.
@@ -159,17 +158,15 @@ impl<R: Routes> Round<R> {
                     if matches!(verdict, CallEnd::Cold(_)) { Lack::Copy } else { Lack::Room };
                 let named = offsets.iter().filter_map(|offset| attempt.items.get(*offset as usize));
                 for item in named.chain(attempt.items.iter().filter(|_| offsets.is_empty())) {
-                    view.router.note_lack(node, self.routes.id(*item), lack, view.now);
+                    view.router.copies.note_lack(node, self.routes.id(*item), lack, view.now);
                 }
             }
-            CallEnd::Answered => {
-                let spare = attempt.spare.iter().map(|offset| attempt.items[*offset as usize]);
-                for item in spare.filter(|item| !self.routes.is_likely_warm(*item, node)) {
-                    view.router.note_relief(node, self.routes.id(item), view.now);
-                }
+            CallEnd::Answered if attempt.choice.is_try => {
+                let ids = attempt.items.iter().map(|item| self.routes.id(*item));
+                view.router.copies.note_held(node, ids, view.now);
             }
             CallEnd::NoStore | CallEnd::Unreachable => view.router.note_absence(node, view.now),
-            // A quick refusal shows no queue, but other nodes should now take what this one is cold for.
+            // A quick refusal shows no queue, but other nodes with copies should now take its calls.
             CallEnd::Full => view.router.note_delay(node, COLD, view.now),
             _ => {}
         }
@@ -181,34 +178,33 @@ impl<R: Routes> Round<R> {
         }
     }
 
-    /// Backs up the calls that are overdue.
+    /// Backs up the calls whose nodes have fallen silent, and once each light one that has stalled.
     pub fn check(&mut self, view: &mut View) {
         for call in 0..self.attempts.len() {
-            let attempt = &self.attempts[call];
-            if attempt.verdict.is_none() && attempt.choice.is_cold && self.work.light {
-                let late = (view.now - attempt.sent_at).saturating_sub(STALLED_AFTER);
-                view.router.note_late_read(late, view.now);
-            }
-            let has_open_backups = self.progress_of_backups(call) == Some(AttemptProgress::Open);
-            if attempt.verdict.is_some() || attempt.is_split || has_open_backups {
-                continue;
-            }
-            let is_stalled = self.work.light && view.now - attempt.sent_at > STALLED_AFTER;
-            let queue = view.delay(attempt.choice.node);
-            let wait = if is_stalled { queue.max(COLD) } else { queue };
-            let is_overdue = wait >= attempt.overdue_by.map_or(COLD, |before| 2 * before);
-            let isolates =
-                |from| attempt.items.len() > 1 && (attempt.sent_at..view.now).contains(&from);
-            if self.work.isolate_from.is_some_and(isolates) && self.matters(call) {
-                self.split(call, view.now);
-            } else if is_overdue && self.matters(call) {
-                let is_extra = !view.is_away(attempt.choice.node);
-                let before = self.attempts[call].overdue_by.replace(wait);
-                if !self.back_up(call, is_extra, view) {
-                    self.attempts[call].overdue_by = before;
-                }
+            let Attempt { choice, sent_at, is_doubled, .. } = self.attempts[call];
+            let has_stalled = self.work.light && !is_doubled && view.now - sent_at > STALLED_AFTER;
+            if (has_stalled || view.is_silent(choice.node)) && self.is_only_hope(call) {
+                let is_extra = !view.is_lost(choice.node, self.routes.placement());
+                self.attempts[call].is_doubled |= self.back_up(call, is_extra, view);
             }
         }
+    }
+
+    /// Repeats item by item the open calls to a `node` whose read of the store has stalled.
+    pub fn isolate(&mut self, node: NodeId, now: Instant) {
+        for call in 0..self.attempts.len() {
+            let Attempt { choice, ref items, .. } = self.attempts[call];
+            if choice.node == node && items.len() > 1 && self.is_only_hope(call) {
+                self.split(call, now);
+            }
+        }
+    }
+
+    /// Whether `call` is open and needed, and has no backups under way.
+    fn is_only_hope(&self, call: usize) -> bool {
+        let Attempt { verdict, is_split, .. } = &self.attempts[call];
+        let has_open_backups = self.progress_of_backups(call) == Some(AttemptProgress::Open);
+        verdict.is_none() && !is_split && !has_open_backups && self.matters(call)
     }
 
     /// Each item is in exactly one outcome.
@@ -234,8 +230,7 @@ impl<R: Routes> Round<R> {
         let Attempt { verdict: Some(verdict), is_split, items, .. } = &self.attempts[call] else {
             return;
         };
-        // An item that was only declined has not failed yet, even if it is alone.
-        let (verdict, may_split) = (verdict.clone(), items.len() > 1 || is_decline(verdict));
+        let (verdict, is_single) = (verdict.clone(), items.len() == 1);
         let has_open_backups = self.progress_of_backups(call) == Some(AttemptProgress::Open);
         // While the call was open, its backups asked only the nodes that would have been quicker.
         if *is_split || (has_open_backups && !self.has_stuck_backup(call)) {
@@ -251,7 +246,9 @@ impl<R: Routes> Round<R> {
             CallEnd::Unable | CallEnd::Full => self.back_up(call, true, view),
             CallEnd::BadData => false,
         };
-        if !is_backed_up && may_split && self.work.isolate_from.is_some() {
+        // Only a failure can be one item's fault. More calls would not help a node that is full or away.
+        let may_be_one_item = matches!(verdict, CallEnd::Unable | CallEnd::BadData) && !is_single;
+        if !is_backed_up && may_be_one_item && self.work.partial {
             self.split(call, view.now);
         }
     }
@@ -260,17 +257,14 @@ impl<R: Routes> Round<R> {
     fn back_up(&mut self, call: usize, extra: bool, view: &mut View) -> bool {
         let mut limits = ChoiceLimits::default();
         for earlier in self.chain(call) {
-            let Attempt { choice, verdict, overdue_by, is_split, .. } = &self.attempts[earlier];
-            let to_beat = match verdict {
-                None if !is_split => *overdue_by,
-                Some(CallEnd::Full) => Some(COLD),
-                _ => None,
+            let Attempt { choice, verdict, is_split, .. } = &self.attempts[earlier];
+            let nodes = match verdict {
+                None if *is_split => continue,
+                None | Some(CallEnd::Full) => &mut limits.busy,
+                Some(verdict) if is_decline(verdict) => &mut limits.declined,
+                Some(_) => &mut limits.failed,
             };
-            limits.to_beat = limits.to_beat.into_iter().chain(to_beat).min();
-            match self.was_declined(earlier) {
-                true => limits.declined.push(choice.node),
-                false => limits.tried.push(choice.node),
-            }
+            nodes.push(choice.node);
         }
         let shares = self.share_out(&self.attempts[call].items, limits, extra, view);
         shares.map(|shares| self.add(shares, Some(call), view.now)).is_some()
@@ -279,7 +273,7 @@ impl<R: Routes> Round<R> {
     /// Repeats a call item by item, so that one item that stalls or fails takes no other with it.
     fn split(&mut self, call: usize, now: Instant) {
         let Attempt { choice, items, is_split, .. } = &mut self.attempts[call];
-        let choice = Choice { insist: true, ..*choice };
+        let choice = Choice::insisting_on(choice.node);
         let shares = items
             .iter()
             .map(|item| (choice, Share { items: vec![*item], spare: Vec::new() }))
@@ -299,38 +293,19 @@ impl<R: Routes> Round<R> {
         let mut chooser = Chooser::new(view, &limits, &self.routes, self.work);
         let mut shares = foldhash::HashMap::<_, Share>::default();
         for item in items {
-            let mut choice = chooser.choose(&self.routes, *item)?;
-            if choice.insist && choice.node == view.router.me && self.hears_nobody(*item, view) {
-                let (tried, declined) =
-                    ([&limits.tried[..], &[choice.node]].concat(), limits.declined.clone());
-                let others = ChoiceLimits { tried, declined, ..limits };
-                let other = Chooser::new(view, &others, &self.routes, self.work)
-                    .choose(&self.routes, *item);
-                choice = other.or(limits.to_beat.is_none().then_some(choice))?;
-            }
+            let choice = chooser.choose(*item)?;
             let share = shares.entry(choice).or_default();
-            if !choice.insist && chooser.is_spare(&self.routes, *item, choice.node) {
+            if !choice.insist && chooser.is_spare(*item, choice.node) {
                 share.spare.push(share.items.len() as u32);
             }
             share.items.push(*item);
         }
-        let cost = |choice: &Choice| if choice.stands_in { COLD_WORK } else { extra.into() };
-        let extra_calls = shares.keys().map(cost).sum();
-        if extra_calls == 0 || view.router.spend(extra_calls, view.now) {
-            return Some(
-                shares.into_iter().sorted_unstable_by_key(|(_, share)| share.items[0]).collect(),
-            );
+        for question in chooser.questions() {
+            view.router.copies.raise(question, view.now);
         }
-        let owners_only = ChoiceLimits { without_stand_ins: true, ..limits };
-        (!extra).then(|| self.share_out(items, owners_only, false, view))?
-    }
-
-    /// Whether the item's owners and its other stand-ins are all silent. The trouble is then probably
-    /// this node's own, so it does not read the store in their stead until they have failed.
-    fn hears_nobody(&self, item: u32, view: &View) -> bool {
-        let others = || self.routes.nodes(item).filter(|node| *node != view.router.me);
-        let owns = self.routes.nodes(item).take(OWNERS).contains(&view.router.me);
-        !owns && others().count() > OWNERS && others().all(|node| view.is_silent(node))
+        let can_afford = !extra || view.router.spend(shares.len() as u32, view.now);
+        let in_order = shares.into_iter().sorted_unstable_by_key(|(_, share)| share.items[0]);
+        can_afford.then(|| in_order.collect())
     }
 
     fn add(&mut self, shares: Vec<(Choice, Share)>, backs_up: Option<usize>, now: Instant) {
@@ -343,7 +318,7 @@ impl<R: Routes> Round<R> {
             backs_up,
             backups: 0..0,
             is_split: false,
-            overdue_by: None,
+            is_doubled: false,
             verdict: None,
             progress: AttemptProgress::Open,
         }));

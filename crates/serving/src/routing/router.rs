@@ -6,18 +6,14 @@ use foldhash::HashMap;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
+use super::copies::Copies;
 use super::fading::{Fading, FadingMean};
-use crate::admission::Timing;
 use crate::spread::Spread;
 
 /// The delay that is expected of a node that is silent, refuses connections or cannot read the store.
 pub(super) const ABSENT: Duration = Duration::from_secs(2);
 /// What a reply told is remembered for about this long, so a node that was avoided is tried again.
 const MEMORY: Duration = Duration::from_secs(1);
-/// An owner that has declined an item misses its turns for this long.
-const LACK_MEMORY: Duration = Duration::from_secs(5);
-/// A store that was slow is taken to be so for about this long.
-const STORE_MEMORY: Duration = Duration::from_secs(5);
 /// A reply moves an expected delay by one of these parts of the difference. A node's rises quickly and
 /// falls slowly, so a queue is left soon after it forms, and one lucky call brings no load back.
 const QUICKLY: f64 = 0.5;
@@ -41,8 +37,6 @@ const SAVINGS_LAST: Duration = Duration::from_secs(10);
 
 /// A table's load is the mean over about this long.
 const LOAD_LASTS: Duration = Duration::from_secs(20);
-/// Even an idle node tells of a wait of up to this long, since its timers are no finer.
-const USUAL_WAIT: Duration = Duration::from_millis(2);
 
 /// One node's knowledge for routing, shared by all its queries.
 pub struct Router {
@@ -58,26 +52,13 @@ pub struct Router {
     usual_hold_up: FadingMean,
     /// When each node could not be reached, or said that it cannot read the store.
     absent: HashMap<NodeId, Instant>,
-    /// When each node said that it lacks a copy of an item.
-    cold: HashMap<(NodeId, ObjectId), (Instant, Lack)>,
-    /// When each node last answered for an item that it was not likely to have.
-    relieving: HashMap<(NodeId, ObjectId), Instant>,
-    /// How much longer than usual the calls that read the store have lately taken, in seconds.
-    store_lateness: Fading,
+    /// What the nodes have said of their copies.
+    pub copies: Copies,
     /// The cores that this node's queries keep busy, for each table that has groups for replicas.
     loads: HashMap<ObjectId, Fading>,
     swept_at: Instant,
     /// The extra calls that can be afforded, beyond those that any node can. It may be negative.
     savings: Fading,
-}
-
-/// Why a node has declined a call about an item.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lack {
-    /// It has no copy, but would make one if it had to answer.
-    Copy,
-    /// Its disk is full of other items that queries need.
-    Room,
 }
 
 impl Fading {
@@ -91,7 +72,7 @@ impl Fading {
 impl Router {
     /// The router of the node `me`, which knows nothing yet.
     pub fn new(me: NodeId, now: Instant) -> Self {
-        let (nothing, (delays, absent, cold, loads)) = (Fading::zero(now), Default::default());
+        let (nothing, (delays, absent, loads)) = (Fading::zero(now), Default::default());
         Self {
             me,
             delays,
@@ -100,9 +81,7 @@ impl Router {
             hold_ups: HashMap::default(),
             usual_hold_up: FadingMean::new(now),
             absent,
-            cold,
-            relieving: HashMap::default(),
-            store_lateness: nothing,
+            copies: Copies::default(),
             loads,
             swept_at: now,
             savings: nothing,
@@ -158,10 +137,9 @@ impl Router {
         Duration::from_secs_f64(WORST_PER_MEAN_HOLD_UP * excess).min(MOST_UNSTEADINESS)
     }
 
-    /// Notes that a call about a `table` took so long. Its wait for a core counts too, since a node that
-    /// is starved of CPU time never uses much.
-    pub fn note_work(&mut self, table: ObjectId, timing: Timing, now: Instant) {
-        let worked = timing.worked + timing.queued.saturating_sub(USUAL_WAIT);
+    /// Notes that a call about a `table` took so much CPU time. Waits do not count: they also come of
+    /// faults and of copies, which a replica would only add to.
+    pub fn note_work(&mut self, table: ObjectId, worked: Duration, now: Instant) {
         let before = self.loads.get(&table).map_or(0.0, |load| load.at(now, LOAD_LASTS));
         let value = before + worked.div_duration_f64(LOAD_LASTS);
         self.loads.insert(table, Fading { value, since: now });
@@ -183,42 +161,6 @@ impl Router {
         self.absent.get(&node).is_some_and(|since| now.duration_since(*since) < ABSENT)
     }
 
-    /// What `node` has just said that it lacks for an `item`, if anything.
-    pub fn lack(&self, node: NodeId, item: ObjectId, now: Instant) -> Option<Lack> {
-        let (since, lack) = self.cold.get(&(node, item))?;
-        (now.duration_since(*since) < MEMORY).then_some(*lack)
-    }
-
-    pub(super) fn note_lack(&mut self, node: NodeId, item: ObjectId, lack: Lack, now: Instant) {
-        self.cold.insert((node, item), (now, lack));
-    }
-
-    /// Whether `node` has lacked an `item` so lately that it is not worth asking while another can answer.
-    pub(super) fn has_lacked(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
-        self.cold
-            .get(&(node, item))
-            .is_some_and(|(since, _)| now.duration_since(*since) < LACK_MEMORY)
-    }
-
-    /// Whether `node` has just shown that it has an `item` which it was not likely to have.
-    pub(super) fn is_relieving(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
-        self.relieving.get(&(node, item)).is_some_and(|since| now.duration_since(*since) < MEMORY)
-    }
-
-    pub(super) fn note_relief(&mut self, node: NodeId, item: ObjectId, now: Instant) {
-        self.relieving.insert((node, item), now);
-    }
-
-    pub(super) fn store_lateness(&self, now: Instant) -> Duration {
-        Duration::from_secs_f64(self.store_lateness.at(now, STORE_MEMORY))
-    }
-
-    /// Notes that a call which reads the store is so `late`.
-    pub(super) fn note_late_read(&mut self, late: Duration, now: Instant) {
-        self.store_lateness =
-            Fading { value: self.store_lateness(now).max(late).as_secs_f64(), since: now };
-    }
-
     /// Adds what some ordinary calls earn, and forgets what has faded.
     pub(super) fn earn(&mut self, calls: usize, now: Instant) {
         let value = self.savings.at(now, SAVINGS_LAST) + calls as f64 * EXTRA_PER_CALL;
@@ -226,16 +168,15 @@ impl Router {
         if now.duration_since(self.swept_at) > 10 * MEMORY {
             self.swept_at = now;
             self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
-            self.cold.retain(|_, (since, _)| now.duration_since(*since) < LACK_MEMORY);
-            self.relieving.retain(|_, since| now.duration_since(*since) < MEMORY);
+            self.copies.sweep(now);
             self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
             self.hold_ups.retain(|_, it| now.duration_since(it.count.since) < 10 * HOLD_UP_MEMORY);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);
         }
     }
 
-    /// Pays for some extra calls, if all of them can be afforded. Retries, hedges and reads in a
-    /// slow node's stead all pay here, so that together they add little to the load that caused them.
+    /// Pays for some extra calls, if all of them can be afforded. Retries and hedges pay here, so that
+    /// together they add little to the load that caused them.
     pub(super) fn spend(&mut self, calls: u32, now: Instant) -> bool {
         let value = self.savings.at(now, SAVINGS_LAST) - f64::from(calls);
         let can_afford = value >= -EXTRA_PER_SECOND * SAVINGS_LAST.as_secs_f64();

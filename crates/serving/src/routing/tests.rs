@@ -1,22 +1,42 @@
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 
 use super::*;
-use crate::placement::Placement;
+use crate::placement::Lineup;
+use crate::spread::Spread;
 
-const LIGHT: RoundWork = RoundWork { light: true, isolate_from: None, seed: 5_000 };
+/// Its turn is the first owner's.
+const LIGHT: RoundWork = RoundWork { light: true, partial: false, seed: 5_000 };
 
 fn node(port: u16) -> NodeId {
     NodeId(([127, 0, 0, 1], port).into())
 }
 
-/// A coordinator, node 0, whose items all have the route 1, 2, 3, 4.
+/// Two items with the route 1, 2, 3, 4, among the nodes 0 to 4.
+fn fixed_routes() -> Placement {
+    let members = Arc::new((0..5).map(node).collect());
+    let place = |name: u32| {
+        let parts = vec![(ObjectId::derived(0), 0), (ObjectId::derived(1), 0)];
+        let lineup = Lineup { slots: vec![(ObjectId::derived(name), 1)], founding: 1, parts };
+        Placement::on(Spread::whole(&members), &lineup, None)
+    };
+    let fits = |it: &Placement| {
+        let in_turn = it.seats(0, it.turn(LIGHT.seed)).map(|seat| seat.node);
+        it.nodes(0).eq((1..5).map(node)) && in_turn.eq(it.nodes(0))
+    };
+    (0..).map(place).find(fits).unwrap()
+}
+
+/// A coordinator, node 0, with those routes.
 struct Rig {
     router: Router,
     silent: Vec<u16>,
     silent_for: Duration,
     own_queue: Duration,
+    /// The nodes that are found to wait for the store when a round is checked.
+    stalled: Vec<u16>,
     now: Instant,
 }
 
@@ -30,6 +50,7 @@ impl Rig {
             silent: Vec::new(),
             silent_for: Duration::ZERO,
             own_queue: Duration::ZERO,
+            stalled: Vec::new(),
             now,
         }
     }
@@ -46,22 +67,31 @@ impl Rig {
         })
     }
 
-    /// Runs a round of two items for up to 2 s. Gives its calls, and the nodes of its outcomes.
+    /// Lets the nodes from 1 on show these queues.
+    fn show_queues(&mut self, delays_ms: [u64; 4]) {
+        for (port, ms) in (0..60).flat_map(|_| (1..).zip(delays_ms)) {
+            self.router.note_delay(node(port), Duration::from_millis(ms), self.now);
+        }
+    }
+
+    /// Runs a round of two items for up to 1 s. Gives its calls, and the nodes of its outcomes.
     fn run(
         &mut self,
         work: RoundWork,
         end: impl Fn(&Sent) -> Option<CallEnd>,
     ) -> (Vec<Sent>, Vec<u16>) {
-        let routes = [0, 1].map(|item| (ObjectId::derived(item), [1, 2, 3, 4].map(node).to_vec()));
-        let mut round = self.with_view(|view| Round::start(&routes[..], &[0, 1], work, view));
-        let (mut sent, until) = (Vec::new(), self.now + Duration::from_secs(2));
+        static ROUTES: std::sync::LazyLock<Placement> = std::sync::LazyLock::new(fixed_routes);
+        let mut round = self.with_view(|view| Round::start(&*ROUTES, &[0, 1], work, view));
+        let (mut sent, until) = (Vec::new(), self.now + Duration::from_secs(1));
         while !round.is_done() && self.now < until {
-            let Some(RoutedCall { id, node, items, may_decline, .. }) = round.next_call() else {
+            let Some(RoutedCall { id, node: callee, items, may_decline, .. }) = round.next_call()
+            else {
                 self.now += CHECK_EVERY;
+                self.stalled.iter().for_each(|port| round.isolate(node(*port), self.now));
                 self.with_view(|view| round.check(view));
                 continue;
             };
-            sent.push((node.0.port(), items.to_vec(), may_decline));
+            sent.push((callee.0.port(), items.to_vec(), may_decline));
             if let Some(verdict) = end(&sent[id]) {
                 self.with_view(|view| round.end_call(id, verdict, view));
             }
@@ -72,6 +102,10 @@ impl Rig {
     fn asked(&mut self, work: RoundWork, end: impl Fn(&Sent) -> Option<CallEnd>) -> Vec<u16> {
         self.run(work, end).0.iter().map(|(node, ..)| *node).collect()
     }
+}
+
+fn only_owners_are_warm(sent: &Sent) -> Option<CallEnd> {
+    if sent.0 <= 2 { answer(sent) } else { all_cold(sent) }
 }
 
 fn answer(_: &Sent) -> Option<CallEnd> {
@@ -86,9 +120,7 @@ fn all_cold((.., may_decline): &Sent) -> Option<CallEnd> {
 fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while() {
     let mut rig = Rig::new();
     let mut asked_after = |delays_ms: [u64; 4], pause_s| {
-        for (port, ms) in (0..60).flat_map(|_| (1..).zip(delays_ms)) {
-            rig.router.note_delay(node(port), Duration::from_millis(ms), rig.now);
-        }
+        rig.show_queues(delays_ms);
         rig.now += Duration::from_secs(pause_s);
         rig.asked(LIGHT, answer)
     };
@@ -101,8 +133,6 @@ fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while(
 /// H82.
 #[test]
 fn an_owner_relieves_a_busy_one_unless_it_has_just_shown_a_queue_of_its_own() {
-    let only_owners_are_warm =
-        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
     for coordinator in [0, 2] {
         let mut rig = Rig::new();
         rig.router = Router::new(node(coordinator), rig.now);
@@ -126,30 +156,55 @@ fn an_owner_leaves_its_own_queue_before_any_reply_has_shown_it() {
 
 /// H120.
 #[test]
-fn nobody_reads_the_store_in_place_of_busy_owners_that_have_only_just_fallen_silent() {
-    let only_owners_are_warm =
-        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
-    for (silent_ms, expected) in [(300, 1), (1100, 3)] {
+fn nobody_reads_the_store_in_place_of_busy_owners_unless_they_are_silent_for_far_longer() {
+    for (queue_ms, silent_ms, expected) in
+        [(60, 300, 1), (60, 1300, 3), (900, 4000, 1), (1, 300, 1)]
+    {
         let silent_for = Duration::from_millis(silent_ms);
         let mut rig = Rig { silent: vec![1, 2], silent_for, ..Rig::new() };
-        for port in (0..60).flat_map(|_| 1..=2) {
-            rig.router.note_delay(node(port), Duration::from_millis(60), rig.now);
-        }
+        rig.show_queues([queue_ms, queue_ms, 0, 0]);
         assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [expected]);
     }
 }
 
-/// H74.
+/// H454.
 #[test]
-fn an_idle_node_reads_the_store_in_place_of_owners_that_are_slower_than_that() {
-    let only_owners_are_warm =
-        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
-    for (queues_ms, expected) in [([200, 200], 1), ([900, 200], 2), ([900, 900], 3)] {
+fn however_slow_the_last_owner_is_no_other_node_is_called() {
+    for verdict in [None, Some(CallEnd::Full), Some(CallEnd::Answered)] {
         let mut rig = Rig::new();
-        for (port, ms) in (0..60).flat_map(|_| (1..).zip(queues_ms).chain([(3, 0), (4, 0)])) {
-            rig.router.note_delay(node(port), Duration::from_millis(ms), rig.now);
-        }
-        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [expected]);
+        rig.show_queues([0, 1900, 0, 0]);
+        let end =
+            |sent: &Sent| if sent.0 == 1 { Some(CallEnd::Unreachable) } else { verdict.clone() };
+        assert_eq!(rig.asked(LIGHT, end), [1, 2]);
+    }
+}
+
+/// H373.
+#[test]
+fn a_node_that_has_declined_is_called_again_only_when_it_has_told_of_its_copy() {
+    let mut rig = Rig::new();
+    let first_is_cold = |sent: &Sent| if sent.0 == 1 { all_cold(sent) } else { answer(sent) };
+    assert_eq!(rig.asked(LIGHT, first_is_cold), [1, 2]);
+    let mut questions = Vec::new();
+    for _ in 0..100 {
+        rig.now += Duration::from_millis(100);
+        assert_eq!(rig.asked(LIGHT, first_is_cold), [2]);
+        questions.extend(rig.router.copies.take_questions());
+    }
+    assert!((10..=11).contains(&questions.len()));
+    let Question { node, items, .. } = questions.pop().unwrap();
+    rig.router.copies.note_held(node, items.into_iter(), rig.now);
+    assert_eq!(rig.asked(LIGHT, answer), [1]);
+}
+
+/// H623.
+#[test]
+fn a_partial_round_splits_no_call_that_is_only_late_or_refused() {
+    for verdict in [None, Some(CallEnd::Full)] {
+        let mut rig = Rig::new();
+        rig.show_queues([400; 4]);
+        let (sent, _) = rig.run(RoundWork { partial: true, ..LIGHT }, |_| verdict.clone());
+        assert!(sent.len() <= 2 && sent.iter().all(|(_, items, _)| items.len() == 2), "{sent:?}");
     }
 }
 
@@ -195,35 +250,14 @@ fn the_first_node_with_room_on_its_disk_reads_the_store() {
 }
 
 #[test]
-fn a_late_store_keeps_calls_on_a_busy_warm_node_but_not_on_one_that_stays_silent() {
-    let cases = [(0, None, 2), (4, None, 1), (0, Some(0), 2), (4, Some(0), 1), (4, Some(2), 2)];
-    for (lateness_s, silent_s, expected) in cases {
-        let mut rig = Rig { silent_for: Duration::from_secs(silent_s.unwrap_or(0)), ..Rig::new() };
-        for (port, item) in (2..=4).cartesian_product([0, 1]) {
-            rig.router.note_lack(node(port), ObjectId::derived(item), Lack::Copy, rig.now);
-        }
-        rig.router.note_late_read(Duration::from_secs(lateness_s), rig.now);
-        match silent_s.is_some() {
-            true => rig.silent.push(1),
-            false => rig.router.note_delay(node(1), Duration::from_secs(2), rig.now),
-        }
-        (0..9).for_each(|_| rig.router.note_delay(node(2), Duration::ZERO, rig.now));
-        assert_eq!(rig.asked(LIGHT, answer), [expected]);
-    }
-}
-
-#[test]
-fn a_call_that_is_declined_after_a_hedge_was_half_declined_is_asked_again() {
-    let mut rig = Rig::new();
-    let routes = [0, 1].map(|item| (ObjectId::derived(item), [1, 2 + item].map(node).to_vec()));
-    let mut round = rig.with_view(|view| Round::start(&routes[..], &[0, 1], LIGHT, view));
+fn a_call_that_is_declined_after_its_hedge_was_declined_is_asked_again() {
+    let (mut rig, routes) = (Rig::new(), fixed_routes());
+    let mut round = rig.with_view(|view| Round::start(&routes, &[0, 1], LIGHT, view));
     rig.now += Duration::from_secs(1);
     rig.with_view(|view| round.check(view));
     let asked = std::iter::from_fn(|| round.next_call().map(|call| call.node.0.port()));
-    assert_eq!(asked.collect_vec(), [1, 2, 3]);
-    for (call, verdict) in
-        [(1, CallEnd::Cold(vec![0])), (0, CallEnd::Cold(vec![1])), (2, CallEnd::Answered)]
-    {
+    assert_eq!(asked.collect_vec(), [1, 2]);
+    for (call, verdict) in [(1, CallEnd::Cold(vec![0])), (0, CallEnd::Cold(vec![1]))] {
         rig.with_view(|view| round.end_call(call, verdict, view));
     }
     while let Some(id) = round.next_call().map(|call| call.id) {
@@ -254,8 +288,6 @@ fn the_coordinator_stands_in_for_a_route_that_has_failed_but_not_for_a_silent_on
 
 #[test]
 fn when_all_are_busy_neither_a_longer_queue_nor_silence_sends_a_call_to_a_cold_node() {
-    let only_owners_are_warm =
-        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
     for silent in [vec![], vec![1, 2]] {
         let mut rig = Rig { silent, ..Rig::new() };
         for (port, ms) in (0..60).flat_map(|_| [(1, 600), (2, 500), (3, 80)]) {
@@ -278,7 +310,8 @@ fn a_node_without_the_store_is_passed_over_until_it_may_have_it_again() {
 #[test]
 fn a_coordinator_on_the_route_stands_in_only_if_it_hears_another_node_of_it() {
     for (silent, reads_the_store) in [(vec![1, 2], true), (vec![1, 2, 4], false)] {
-        let mut rig = Rig { silent: silent.clone(), ..Rig::new() };
+        let silent_for = Duration::from_secs(1);
+        let mut rig = Rig { silent: silent.clone(), silent_for, ..Rig::new() };
         rig.router = Router::new(node(3), rig.now);
         let (sent, _) = rig.run(LIGHT, |sent| all_cold(sent).filter(|_| !silent.contains(&sent.0)));
         assert_eq!(sent.contains(&(3, vec![0, 1], false)), reads_the_store);
@@ -288,23 +321,9 @@ fn a_coordinator_on_the_route_stands_in_only_if_it_hears_another_node_of_it() {
 #[test]
 fn without_any_budget_an_item_is_still_not_given_up_for_anothers_failure() {
     let mut rig = Rig::new();
-    let routes =
-        [[1, 2, 3], [1, 2, 4]].map(|ports| (ObjectId::derived(ports), ports.map(node).to_vec()));
-    let work = RoundWork { isolate_from: Some(rig.now + Duration::from_secs(9)), ..LIGHT };
     while rig.router.spend(1, rig.now) {}
-    rig.router.earn(15, rig.now);
-    let mut round = rig.with_view(|view| Round::start(&routes[..], &[0, 1], work, view));
-    let mut answered = false;
-    while let Some(RoutedCall { id, node, items, may_decline, .. }) = round.next_call() {
-        let verdict = match (node.0.port() > 2 && may_decline, items.contains(&1)) {
-            (true, _) => CallEnd::Cold(Vec::new()),
-            (_, true) => CallEnd::Unable,
-            _ => CallEnd::Answered,
-        };
-        answered |= verdict == CallEnd::Answered;
-        rig.with_view(|view| round.end_call(id, verdict, view));
-    }
-    assert!(answered);
+    let end = |sent: &Sent| if sent.1.contains(&1) { Some(CallEnd::Unable) } else { answer(sent) };
+    assert!(rig.run(RoundWork { partial: true, ..LIGHT }, end).0.contains(&(1, vec![0], false)));
 }
 
 #[test]
@@ -330,9 +349,8 @@ fn the_other_owner_answers_for_a_dead_one_even_when_the_budget_is_spent() {
 #[test]
 fn an_item_that_fails_or_stalls_is_told_from_the_others() {
     for trouble in [Some(CallEnd::BadData), Some(CallEnd::Unable), None] {
-        let mut rig = Rig::new();
-        let work =
-            RoundWork { light: false, isolate_from: Some(rig.now + CHECK_EVERY * 3), seed: 0 };
+        let mut rig = Rig { stalled: vec![1], ..Rig::new() };
+        let work = RoundWork { light: false, partial: true, seed: 0 };
         let end = |sent: &Sent| if sent.1.contains(&1) { trouble.clone() } else { answer(sent) };
         let (sent, outcomes) = rig.run(work, end);
         assert!(sent.iter().any(|(_, items, _)| *items == [0]));
@@ -346,15 +364,11 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
     use CallEnd::*;
     for seed in 0..3000 {
         let (mut random, mut rig) = (fastrand::Rng::with_seed(seed), Rig::new());
-        let route = |item| {
-            let mut nodes = (0..7).map(node).collect_vec();
-            random.shuffle(&mut nodes);
-            (ObjectId::derived(item), nodes[..random.usize(1..6)].to_vec())
-        };
-        let (routes, items) = ((0..12).map(route).collect_vec(), (2..12).collect_vec());
-        let isolate_from = random.bool().then(|| rig.now + Duration::from_millis(300));
-        let work = RoundWork { light: random.bool(), isolate_from, seed };
-        let mut round = rig.with_view(|view| Round::start(&routes[..], &items, work, view));
+        let members = Arc::new((0..random.u16(1..8)).map(node).collect());
+        let parts = (0..12).map(|item| (ObjectId::derived((seed, item)), 1)).collect_vec();
+        let (routes, items) = (Placement::new(&members, &parts, None), (2..12).collect_vec());
+        let work = RoundWork { light: random.bool(), partial: random.bool(), seed };
+        let mut round = rig.with_view(|view| Round::start(&routes, &items, work, view));
         let (mut sent, mut waiting, mut answered) = (Vec::new(), Vec::new(), Vec::new());
         while !round.is_done() {
             while let Some(call) = round.next_call() {
@@ -365,6 +379,7 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
             if random.u8(..3) == 0 {
                 rig.silent = (0..7).filter(|_| random.u8(..4) == 0).collect();
                 rig.now += Duration::from_millis(random.u64(..400));
+                (work.partial).then(|| round.isolate(node(random.u16(..20)), rig.now));
                 rig.with_view(|view| round.check(view));
                 continue;
             }
@@ -388,7 +403,7 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
 fn nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back() {
     let parts = [(ObjectId::derived(0), 1)];
     let on = |ports: std::ops::Range<u16>, previous: Option<&Placement>| {
-        Placement::new(&std::sync::Arc::new(ports.map(node).collect()), &parts, previous)
+        Placement::new(&Arc::new(ports.map(node).collect()), &parts, previous)
     };
     let usual = on(0..50, None).nodes(0).collect_vec();
     for dead in [&usual[..2], &usual[..]] {
@@ -413,10 +428,8 @@ fn nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back() {
 
 #[test]
 fn a_long_silence_sends_a_call_to_a_cold_node_although_all_are_busy() {
-    let mut rig = Rig { silent: vec![1], silent_for: Duration::from_secs(1), ..Rig::new() };
-    for port in (0..60).flat_map(|_| 1..=4) {
-        rig.router.note_delay(node(port), Duration::from_millis(60), rig.now);
-    }
+    let mut rig = Rig { silent: vec![1], silent_for: Duration::from_secs(2), ..Rig::new() };
+    rig.show_queues([60; 4]);
     let (sent, answered) = rig.run(LIGHT, all_cold);
     assert!(answered == [2] && sent.iter().all(|sent| sent.0 != 1));
 }

@@ -62,30 +62,36 @@ fn nodes_are_replaced_doubled_and_halved_without_a_failure() {
 }
 
 /// For each way to lose a zone for 30 s, what became of the queries that the other zones were sent.
-fn after_lost_zones(bug: Option<Bug>) -> impl Iterator<Item = Record> {
+fn after_lost_zones(disk_shares: f64, bug: Option<Bug>) -> impl Iterator<Item = Record> {
     let cases = iproduct!([3, 6], [Trouble::Dies, Trouble::Pauses], 0..ZONES);
     cases.map(move |(count, trouble, zone)| {
         let (nodes, time) =
             ((zone..count).step_by(ZONES).collect(), LOST_AT..LOST_AT + 30 * SECOND);
         let faults = vec![Fault { trouble, nodes, time }];
-        let record = crate::run(&Schedule { faults, bug, ..cluster(count, 0, 1.3) });
+        let record = crate::run(&Schedule { faults, bug, disk_shares, ..cluster(count, 0, 1.3) });
         record.of_nodes(|node| node % ZONES != zone)
     })
 }
 
-/// H83. The copy takes two of those seconds.
+/// H83.
 #[test]
-fn refusals_end_within_5_s_of_the_loss_of_an_owner() {
+fn with_a_copy_in_each_zone_the_loss_of_an_owner_fails_no_query() {
+    assert!(after_lost_zones(5.0, None).all(|record| record.failed() == 0));
+}
+
+/// H83. The lost owner is dropped after 4 s, and its replacement then copies its whole share.
+#[test]
+fn with_two_copies_refusals_end_once_the_lost_owner_is_replaced() {
     let is_back = |record: Record| {
-        record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 5 * SECOND)
+        record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 15 * SECOND)
     };
-    assert!(after_lost_zones(None).all(is_back));
-    assert!(!after_lost_zones(Some(Bug::IgnoresSpareCalls)).all(is_back));
+    assert!(after_lost_zones(3.75, None).all(is_back));
+    assert!(!after_lost_zones(3.75, Some(Bug::NeverAnnounces)).all(is_back));
 }
 
 /// Known bug H83.
 #[test]
 #[should_panic(expected = "queries were refused")]
-fn the_loss_of_an_owner_fails_no_query() {
-    assert!(after_lost_zones(None).all(|record| record.failed() == 0), "queries were refused");
+fn with_two_copies_the_loss_of_an_owner_fails_no_query() {
+    assert!(after_lost_zones(3.75, None).all(|it| it.failed() == 0), "queries were refused");
 }

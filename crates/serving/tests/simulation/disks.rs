@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lakepin_cluster::LifeStage;
-use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::*;
 
 use crate::queries::Request;
 use crate::schedule::{Bug, MS, Time, Trouble};
 use crate::sources::{LINK_BYTES_PER_US, REQUEST_BYTES};
+use crate::table::Stake;
 use crate::world::{NodeEvent, World, id, index};
 
 /// One object lies on one machine of the store, which is harsher than S3.
@@ -24,7 +24,7 @@ pub struct Disk {
     held: BTreeMap<u32, u64>,
     protected: BTreeSet<u32>,
     asked: BTreeMap<u32, Asked>,
-    replica: Demand,
+    pub replica: Demand,
     /// The calls that another node could have answered too.
     spared: BTreeMap<u32, Asked>,
     backlog: Backlog<u32>,
@@ -34,6 +34,7 @@ pub struct Disk {
     /// When its link is next free, for queries, for copies and for what it sends.
     pub link_free_at: [Time; 3],
     pub pace: Option<ReadPace>,
+    pub send_pace: SendPace,
     /// The bytes that its queries have asked of the store and still hold.
     pub cold_bytes: u64,
     /// Whether some plan has found nothing missing but what the next version adds.
@@ -150,27 +151,22 @@ impl World {
         };
         let mut wanted = Vec::new();
         for (layout, tense) in layouts {
-            for &(segment, rank) in layout.shares.get(node).into_iter().flatten() {
+            for &Stake { segment, standing, takes_turns } in
+                layout.shares.get(node).into_iter().flatten()
+            {
                 let (asked, is_held) = (it.disk.asked.get(&segment), it.disk.held(segment) > 0);
                 let bytes = self.table.sizes[segment as usize];
-                let spared = it.disk.spared.get(&segment);
-                let is_in_use = asked.is_some() || spared.is_some_and(|it| !it.was_cold);
-                let sought = spared.filter(|it| it.is_recent(now)).and_then(|calls| {
-                    let mut owners = layout.receivers(segment).take(OWNERS);
-                    let is_silent = owners.any(|peer| it.owed_since.contains_key(&index(peer)));
-                    calls.sought_role(rank, bytes, is_silent)
-                });
+                let is_in_use = asked.is_some() || it.disk.spared.contains_key(&segment);
                 let calls_per_second = asked.map_or(0.0, |it| it.calls_per_second(now));
                 let asked =
-                    asked.filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
+                    asked.filter(|it| it.is_recent(now) && it.is_worth_holding(standing, bytes));
                 let is_missed = asked.is_some_and(|asked| asked.was_cold) && !is_starting;
                 let is_new = self.table.new_segment() == Some(segment);
                 let (urgency, holding) = (Urgency::of(is_missed, is_new), Holding::Part);
-                let takes_turns = layout.takes_turns(segment, rank);
                 let want = |role| {
                     let is_counted_on = takes_turns || it.stage == LifeStage::Joining;
                     let want = Want { holding, role, bytes, is_in_use, calls_per_second, is_held };
-                    (segment, want, urgency.of_copy(role, is_counted_on, sought.is_some()))
+                    (segment, want, urgency.of_copy(role, is_counted_on))
                 };
                 let tense = match tense == Tense::Current && next.is_some() {
                     true if is_new => Tense::New,
@@ -178,8 +174,7 @@ impl World {
                     false => tense,
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
-                let role = Role::of(rank, tense, asked.is_some(), has_copy);
-                let role = role.into_iter().chain(sought).min();
+                let role = Role::of(standing, tense, asked.is_some(), has_copy);
                 let is_next = || {
                     let mut before = layout.receivers(segment).take_while(|peer| *peer != id(node));
                     before.all(|peer| it.owed_since.contains_key(&index(peer)))
@@ -277,7 +272,8 @@ impl World {
         };
         let holders = route.iter().filter(|peer| self.would_send((**peer, node), key, urgency));
         let holder = holders.copied().min_by_key(|peer| self.nodes[*peer].cores.delay(self.now));
-        if urgency.yields() && holder.is_none() && route.first().is_some_and(is_coming) {
+        let awaits_peer = route.first().is_some_and(is_coming) || !route.contains(&node);
+        if urgency.yields() && holder.is_none() && awaits_peer {
             return self.end_copy(node, key, false);
         }
         let in_vain = route.iter().map(|peer| self.time_in_vain((*peer, node), urgency));
@@ -306,12 +302,12 @@ impl World {
 
     fn read_chunk(&mut self, node: usize, segment: u32) {
         let Some(copy) = self.nodes[node].disk.copies.get(&segment) else { return };
-        let holder = copy.holder.filter(|peer| self.has_time_to_send(*peer));
-        let refusal = copy.holder.xor(holder).map_or(0, |it| self.nodes[it].cores.delay(self.now));
+        let (known, urgency) = (copy.holder, copy.urgency);
+        let wait = known.and_then(|peer| self.wait_for_sender(peer));
+        let holder = known.filter(|_| wait.is_some());
+        let refusal = known.xor(holder).map_or(0, |it| self.nodes[it].cores.delay(self.now));
         let is_first = self.route_of(node, segment).first() == Some(&node);
-        if holder != copy.holder
-            && copy.urgency.awaits_busy_peer(&self.nodes[node].members, is_first)
-        {
+        if holder != known && urgency.yields() {
             return self.pause_copy(node, segment, refusal + BUSY_PEER_PAUSE.as_micros() as Time);
         }
         let copy = self.nodes[node].disk.copies.get_mut(&segment).expect("it is under way");
@@ -319,14 +315,14 @@ impl World {
         let requests = match (holder, copy.urgency) {
             (Some(_), _) => 1,
             (None, Urgency::Missed) => 40,
-            (None, Urgency::Sought | Urgency::Spare) => 4,
+            (None, Urgency::Spare) => 4,
             (None, _) => 8,
         };
         let left = self.table.sizes[segment as usize] - copy.offset;
         copy.chunk = left.min(requests * REQUEST_BYTES);
         let Copy { chunk: bytes, urgency, number: copy, .. } = *copy;
         let mut delay = match holder {
-            Some(peer) => self.read_peer((peer, node), segment, bytes),
+            Some(peer) => wait.unwrap_or(0) + self.read_peer((peer, node), segment, bytes),
             None => {
                 let turns = if urgency.yields() { self.take_turns(node, bytes) } else { 0 };
                 refusal + turns + self.read_store(node, segment, bytes, true)
@@ -421,8 +417,14 @@ impl World {
         let link =
             queue(&mut self.nodes[node].disk.link_free_at[usize::from(is_copy)], LINK_BYTES_PER_US);
         let object = queue(self.object_free_at.entry(segment).or_default(), OBJECT_BYTES_PER_US);
-        let limit = self.schedule.cloud.store_bytes_per_us;
-        let store = limit.map_or(0, |limit| queue(&mut self.store_free_at, limit));
-        link.max(object).max(store) + self.random.u64(30 * MS..120 * MS)
+        link.max(object).max(self.wait_for_store(bytes)) + self.random.u64(30 * MS..120 * MS)
+    }
+
+    /// How long a store with a limit takes to send so many more `bytes`.
+    pub fn wait_for_store(&mut self, bytes: u64) -> Time {
+        let limit = self.schedule.cloud.store_bytes_per_us.filter(|_| bytes > 0);
+        let Some(limit) = limit else { return 0 };
+        self.store_free_at = self.now.max(self.store_free_at) + bytes / limit;
+        self.store_free_at - self.now
     }
 }

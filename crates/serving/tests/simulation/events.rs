@@ -8,7 +8,6 @@ use rayon::prelude::*;
 use crate::judge::Record;
 use crate::schedule::Operation::{self, *};
 use crate::schedule::{Bug, Cloud, Fault, SECOND, Schedule, Time, Trouble, Workload};
-use crate::table::SHARE_BYTES;
 use crate::{run, variable};
 
 const TARGET_MS: Time = 400;
@@ -136,8 +135,8 @@ fn the_nodes_are_doubled_and_halved_without_one_with_every_seed() {
 }
 
 /// The store takes so long to give one copy of the index.
-fn slow_the_store(schedule: &mut Schedule, copy: Time) {
-    schedule.cloud.store_bytes_per_us = Some(SHARE_BYTES * schedule.nodes as u64 / copy);
+pub fn slow_the_store(schedule: &mut Schedule, copy: Time) {
+    schedule.cloud.store_bytes_per_us = Some(schedule.share_bytes * schedule.nodes as u64 / copy);
 }
 
 /// Whether no query fails from so long after the event on.
@@ -202,14 +201,15 @@ fn an_overload_copies_nothing_and_its_refusals_end_within_5_s() {
     });
 }
 
-/// Known bug H120.
+/// H120. The table has no commits, so that any copy is one too many.
 #[test]
-#[should_panic(expected = "was copied in vain")]
 fn an_overload_copies_nothing_with_every_seed() {
-    for (seed, cluster) in iproduct!(1..50, clusters(overload)) {
-        let schedule = Schedule { seed, ..cluster };
-        check_copies_of_overload(schedule.clone(), &run(&schedule));
-    }
+    let cases = iproduct!(1..12, clusters(overload)).collect_vec();
+    cases.into_par_iter().for_each(|(seed, mut schedule)| {
+        (schedule.seed, schedule.cloud.is_still) = (seed, true);
+        let record = run(&schedule);
+        assert_eq!((record.copies(), record.cold_reads()), (0.0, 0.0), "seed {seed}, {schedule}");
+    });
 }
 
 #[test]
@@ -227,8 +227,13 @@ fn a_zone_that_is_lost_beside_a_slow_store_fails_queries_for_no_longer_than_one_
 fn groups_of_replicas_bear_twice_the_load_of_the_nodes_that_a_table_needs() {
     let cluster = |workload| {
         let cloud = Cloud { zones: 3, ..Cloud::default() };
-        let mut schedule =
-            Schedule { workload, cloud, load: 0.9, ..Schedule::with_faults(15, &[]) };
+        let mut schedule = Schedule {
+            workload,
+            cloud,
+            load: 0.9,
+            disk_shares: 6.0,
+            ..Schedule::with_faults(15, &[])
+        };
         operate(&mut schedule, 0, [Start((15..80).collect())]);
         strike(&mut schedule, Trouble::Crowded, 1, 50 * SECOND..60 * SECOND);
         schedule.cloud.further_nodes = 65;

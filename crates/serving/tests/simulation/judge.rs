@@ -16,7 +16,7 @@ pub struct Record {
     seconds: Vec<Vec<Outcome>>,
     judged_queries: Vec<Outcome>,
     /// The bytes of the first version, and of every segment that was committed.
-    index_bytes: u64,
+    pub index_bytes: u64,
     copied_bytes: u64,
     /// Those of them that peers sent.
     pub sent_bytes: u64,

@@ -3,7 +3,6 @@
 use lakepin_cluster::{Capacity, LifeStage, NodeId, Profile};
 
 use crate::schedule::{Bug, MS, Operation, SECOND, Schedule, Time, Trouble};
-use crate::table::SHARE_BYTES;
 use crate::world::{Event, World, id};
 
 const CHECK_EVERY: Time = 50 * MS;
@@ -23,7 +22,7 @@ impl Schedule {
         let zone =
             node.checked_rem(self.cloud.zones).filter(|_| self.bug != Some(Bug::IgnoresZones));
         let zone = zone.map(|zone| zone as u32);
-        let disk_mib = (self.disk_shares * (SHARE_BYTES >> 20) as f64) as u32;
+        let disk_mib = (self.disk_shares * (self.share_bytes >> 20) as f64) as u32;
         let size =
             Capacity { disk_mib, memory_mib: disk_mib / 5, cores: self.workload.cores() as u16 };
         // Without memory, a node cannot do without the others, and so the table lies on all.

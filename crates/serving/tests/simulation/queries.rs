@@ -5,12 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 use lakepin_serving::admission::{Bill, Priority, Refused, Timing};
-use lakepin_serving::placement::OWNERS;
+use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::*;
-use lakepin_serving::spread::Spread;
 
 use crate::judge::Outcome;
 use crate::load::{Script, Step};
@@ -86,47 +84,16 @@ enum Phase {
 
 struct QueryRoutes {
     layout: Rc<Layout>,
-    /// Under [`Bug::CoordinatorsStandIn`], the node that follows the owners on every route.
-    stand_in: Option<NodeId>,
     takes_turns: bool,
 }
 
 impl Routes for QueryRoutes {
-    fn id(&self, item: u32) -> ObjectId {
-        self.layout.placement.id(item)
+    fn placement(&self) -> &Placement {
+        &self.layout.placement
     }
 
-    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
-        let length = if self.stand_in.is_some() { OWNERS } else { usize::MAX };
-        self.layout.placement.nodes(item).take(length).chain(self.stand_in)
-    }
-
-    fn second_turn(&self, item: u32) -> Option<Turn> {
-        self.layout.placement.second_turn(item).filter(|_| self.takes_turns)
-    }
-
-    fn is_likely_warm(&self, item: u32, node: NodeId) -> bool {
-        self.layout.placement.is_likely_warm(item, node)
-    }
-
-    fn may_read(&self, item: u32, node: NodeId) -> bool {
-        self.stand_in == Some(node) || self.layout.placement.may_read(item, node)
-    }
-
-    fn is_starting(&self) -> bool {
-        self.layout.placement.is_starting()
-    }
-
-    fn spread(&self) -> Option<&Spread> {
-        self.layout.placement.spread()
-    }
-
-    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
-        self.layout.placement.replica(item, group)
-    }
-
-    fn further_nodes(&self, item: u32) -> Vec<NodeId> {
-        self.layout.placement.further_nodes(item)
+    fn seats(&self, item: u32, turn: Turn) -> impl Iterator<Item = Seat> {
+        self.placement().seats(item, if self.takes_turns { turn } else { Turn::FIRST })
     }
 }
 
@@ -200,10 +167,9 @@ impl World {
         query.unseen.clear();
         let (node, stage, layout) = (query.node, query.stage, query.layout.clone());
         let items = self.load.items(query.step(), &mut self.random);
-        let stand_in = self.has_bug(Bug::CoordinatorsStandIn).then_some(id(node));
         let takes_turns = !self.has_bug(Bug::SecondOwnerIdles);
-        let (routes, seed) = (QueryRoutes { layout, stand_in, takes_turns }, self.random.u64(..));
-        let work = RoundWork { light: true, isolate_from: None, seed };
+        let (routes, seed) = (QueryRoutes { layout, takes_turns }, self.random.u64(..));
+        let work = RoundWork { light: true, partial: false, seed };
         let round = self.with_view(node, |view| Round::start(routes, &items, work, view));
         self.after(
             work.first_check_after().as_micros() as Time,
@@ -250,7 +216,8 @@ impl World {
         }
         let known = query.calls.len();
         while let Some(RoutedCall { node, items, may_decline, spare, .. }) = round.next_call() {
-            let (node, items) = (index(node), items.to_vec());
+            let stands_in = !may_decline && self.schedule.bug == Some(Bug::CoordinatorsStandIn);
+            let (node, items) = (if stands_in { query.node } else { index(node) }, items.to_vec());
             let call = SentCall {
                 node,
                 items,
@@ -301,9 +268,6 @@ impl World {
         let now = if self.has_bug(Bug::NeverForgets) { self.epoch } else { self.instant() };
         let mut router =
             std::mem::replace(&mut self.nodes[node].router, Router::new(id(node), now));
-        if self.has_bug(Bug::CoordinatorsStandIn) && self.random.u8(..10) == 0 {
-            router = Router::new(id(node), now);
-        }
         let silent_since = &|peer: NodeId| {
             let (peer, owed_since) = (index(peer), &self.nodes[node].owed_since);
             let swamped_for = self.nodes[peer].cores.silent_for(self.now);
@@ -315,8 +279,25 @@ impl World {
         let lag = self.nodes[node].cores.lag();
         let own_queue = &|| Duration::from_micros(lag);
         let outcome = act(&mut View { router: &mut router, silent_since, own_queue, now });
+        for question in router.copies.take_questions() {
+            self.answer_question(node, &mut router, question);
+        }
         self.nodes[node].router = router;
         outcome
+    }
+
+    /// It takes no time, but only later rounds gain by the answer.
+    fn answer_question(&mut self, asker: usize, router: &mut Router, question: Question) {
+        let Question { node, mut items, replica_of } = question;
+        if self.nodes[index(node)].is_away() || self.is_cut(asker, index(node)) {
+            return;
+        }
+        if replica_of.is_some() && !self.has_bug(Bug::NeverReplicates) {
+            self.note_asked_as_replica(index(node));
+        }
+        let is_held = |item: &_| !self.is_cold(index(node), self.table.segment_of(*item));
+        items.retain(|item| is_held(item) && !self.has_bug(Bug::NeverAnnounces));
+        router.copies.note_held(node, items.into_iter(), self.instant());
     }
 }
 
@@ -433,9 +414,9 @@ impl World {
         }
         let query = self.queries.get_mut(&request.query).expect("it is under way");
         query.bill.add_call(timing);
-        if let Some(table) = query.layout.placement.spread().map(Spread::table) {
-            let now = self.instant();
-            self.nodes[caller].router.note_work(table, timing, now);
+        if query.layout.placement.spread().has_groups() {
+            let (table, now) = (query.layout.placement.spread().table(), self.instant());
+            self.nodes[caller].router.note_work(table, timing.worked, now);
         }
         if !self.has_bug(Bug::ForgetsStalls) {
             let now = self.instant();
@@ -515,21 +496,11 @@ impl World {
 
     /// Decides what to do with a new call.
     fn take(&mut self, node: usize, request: Request) -> Request {
-        if self.nodes[node].layout.placement.spread().is_some_and(|it| it.has_seat(id(node)))
-            && !self.has_bug(Bug::NeverReplicates)
-        {
-            self.note_asked_as_replica(node);
-        }
         let (query, cold) = (&self.queries[&request.query], self.cold_segments(node, request));
         let call = &query.calls[request.call as usize];
         let would_decline = self.knows_store_is_lost(node)
             || (!cold.is_empty() && !self.has_bug(Bug::NeverDeclines));
         if call.may_decline && would_decline {
-            let is_sought = |it: &(u32, u32)| call.spare.binary_search(&it.0).is_ok();
-            let sought = cold.into_iter().filter(is_sought).collect_vec();
-            if !self.has_bug(Bug::IgnoresSpareCalls) {
-                sought.into_iter().for_each(|(_, it)| self.note_asked(node, it, true, true));
-            }
             return Request { phase: Phase::Declining, ..request };
         }
         let reads = query.step() == Step::Rows || !cold.is_empty();
@@ -540,6 +511,8 @@ impl World {
         for (segment, is_spare) in items.map(segment).collect_vec() {
             self.note_asked(node, segment, self.is_cold(node, segment), is_spare);
         }
+        let now = self.instant();
+        self.nodes[node].disk.replica.note_use(now);
         let phase = if reads { Phase::Reading } else { Phase::Answering };
         Request { phase, ..request }
     }
@@ -618,7 +591,9 @@ impl World {
         request.cpu += (cold.len() as u64 * warm_cpu * (COLD_CPU_FACTOR - 1)) as u32;
         let reads =
             cold.iter().map(|(_, segment)| self.read_store(node, *segment, COLD_BYTES, false));
-        let delay = reads.max().unwrap_or(0) + self.random.u64(30 * MS..120 * MS);
+        let delay =
+            reads.max().unwrap_or_else(|| self.wait_for_store(self.schedule.cloud.row_bytes))
+                + self.random.u64(30 * MS..120 * MS);
         if !cold.is_empty() {
             let bytes = cold.len() as u64 * COLD_BYTES;
             self.nodes[node].disk.reading_bytes += bytes;

@@ -14,12 +14,16 @@ pub const SECOND: Time = 1_000_000;
 /// The service must be back this long after the last fault has ended.
 const RECOVERY: Time = 10 * SECOND;
 const JUDGED: Time = 3 * SECOND;
+/// It takes a few seconds to copy, as the target of 10 s assumes.
+const SHARE_BYTES: u64 = 800 << 20;
 
 #[derive(Debug, Clone)]
 pub struct Schedule {
     pub seed: u64,
     pub nodes: usize,
     pub segments: usize,
+    /// What a node is the first owner of.
+    pub share_bytes: u64,
     pub workload: Workload,
     /// The load, as a share of the peak.
     pub load: f64,
@@ -39,6 +43,10 @@ pub struct Cloud {
     pub further_nodes: usize,
     /// What the store gives all nodes together, if that is limited.
     pub store_bytes_per_us: Option<u64>,
+    /// What a call for rows takes of that, in line with the copies and the cold reads.
+    pub row_bytes: u64,
+    /// Whether the table has no commits.
+    pub is_still: bool,
     /// The node that all queries are sent to, if there is no load balancer.
     pub only_coordinator: Option<usize>,
     /// Whether a node pays for the copies that it takes in while no version waits.
@@ -116,7 +124,7 @@ pub enum Trouble {
 /// A mistake in how the policies are wired together, which the judge has to notice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
-    /// Every coordinator reads the store itself when both owners seem away, without any budget.
+    /// Every coordinator reads the store itself when no node has a copy.
     CoordinatorsStandIn,
     /// A cold node takes every call.
     NeverDeclines,
@@ -144,8 +152,8 @@ pub enum Bug {
     NeverRations,
     /// A router goes by a node's last few calls alone.
     ForgetsStalls,
-    /// A node learns nothing from the calls that flee another's queue.
-    IgnoresSpareCalls,
+    /// A node never tells of the copies that it has made.
+    NeverAnnounces,
     /// A second owner is asked only when the first is slow or away.
     SecondOwnerIdles,
     /// Spare copies go on at full speed on a busy node.
@@ -208,6 +216,7 @@ impl Schedule {
             seed,
             nodes,
             segments,
+            share_bytes: SHARE_BYTES,
             workload,
             load: 0.8,
             disk_shares,
@@ -229,6 +238,7 @@ impl Schedule {
             seed: 1,
             nodes,
             segments: 6 * nodes,
+            share_bytes: SHARE_BYTES,
             workload: Workload::Segments,
             load: 0.8,
             disk_shares: 2.3,
@@ -248,6 +258,7 @@ impl Schedule {
             seed: 1,
             nodes: 32,
             segments: 500,
+            share_bytes: SHARE_BYTES,
             workload,
             load: 0.7,
             disk_shares: 2.7,

@@ -1,10 +1,11 @@
 //! Where a copy's chunks come from, and what they cost the peer that sends them.
 
+use lakepin_cluster::LifeStage;
 use lakepin_serving::residency::{BUSY_FROM, ReadPace, Urgency};
 
 use crate::queries::SILENT_AFTER;
 use crate::schedule::{Bug, SECOND, Time, Trouble};
-use crate::world::{World, index};
+use crate::world::{Node, World, index};
 
 /// A node reads this fast for its queries, as fast again for its copies, and sends as fast.
 pub const LINK_BYTES_PER_US: u64 = 600;
@@ -16,7 +17,10 @@ const PEER_WAIT: Time = 2 * SECOND;
 
 impl World {
     pub fn route_of(&self, node: usize, segment: u32) -> Vec<usize> {
-        self.nodes[node].layout.route(segment).map(index).collect()
+        let Node { layout, next_layout, .. } = &self.nodes[node];
+        let is_new = self.table.new_segment() == Some(segment);
+        let layout = next_layout.as_ref().filter(|_| is_new).unwrap_or(layout);
+        layout.route(segment).map(index).collect()
     }
 
     pub fn reaches(&self, node: usize, peer: usize) -> bool {
@@ -32,8 +36,18 @@ impl World {
             && self.nodes[peer].cores.delay(self.now) <= patience(urgency)
     }
 
-    pub fn has_time_to_send(&self, peer: usize) -> bool {
-        self.nodes[peer].cores.lag() < BUSY_FROM.as_micros() as Time
+    /// How long `peer` takes to begin on a chunk, unless it refuses.
+    pub fn wait_for_sender(&mut self, peer: usize) -> Option<Time> {
+        let (cores, now) = (self.schedule.workload.cores() as u16, self.instant());
+        let it = &mut self.nodes[peer];
+        if it.cores.lag() < BUSY_FROM.as_micros() as Time {
+            return Some(0);
+        }
+        Some(
+            (it.disk.send_pace.take(REQUEST_BYTES, cores, it.stage == LifeStage::Joining, now)?
+                - now)
+                .as_micros() as Time,
+        )
     }
 
     /// How long `node` takes to learn that `peer` will send nothing.

@@ -8,16 +8,13 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{Members, NodeId};
-use lakepin_serving::placement::{Lineup, Placement};
-use lakepin_serving::routing::Routes;
+use lakepin_serving::placement::{Lineup, Placement, Standing};
 use lakepin_serving::spread::Spread;
 
 use crate::queries::DEADLINE;
 use crate::schedule::{Bug, MS, SECOND, Schedule, Time};
 use crate::world::{Event, NodeEvent, World, id, index};
 
-/// What a node is the first owner of. It takes a few seconds to copy, as the target of 10 s assumes.
-pub const SHARE_BYTES: u64 = 800 << 20;
 const COMMIT_EVERY: Time = 3 * SECOND;
 /// No owner holds a version back for longer.
 const WARM_UP_WAIT: Time = 5 * SECOND;
@@ -32,6 +29,7 @@ pub struct Table {
     committed_at: Option<Time>,
     pub disk_bytes: u64,
     reshuffles: bool,
+    by_id: HashMap<ObjectId, u32>,
     /// Nodes with the same history share a layout, which saves the simulation's time alone.
     layouts: HashMap<(Arc<Members>, usize, usize), Rc<Layout>>,
 }
@@ -41,19 +39,21 @@ pub struct Layout {
     number: usize,
     pub segments: Vec<u32>,
     pub placement: Placement,
-    /// For each node, the segments on whose routes it stands and its ranks there, newest first.
-    pub shares: Vec<Vec<(u32, usize)>>,
+    /// For each node, the segments on whose routes it stands and how it stands there, newest first.
+    pub shares: Vec<Vec<Stake>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Stake {
+    pub segment: u32,
+    pub standing: Standing,
+    pub takes_turns: bool,
 }
 
 impl Layout {
     pub fn route(&self, segment: u32) -> impl Iterator<Item = NodeId> {
         let item = self.segments.iter().position(|other| *other == segment);
         item.into_iter().flat_map(|item| self.placement.nodes(item as u32))
-    }
-
-    pub fn takes_turns(&self, segment: u32, rank: usize) -> bool {
-        let item = || self.segments.iter().position(|other| *other == segment);
-        rank == 1 && item().is_some_and(|item| self.placement.takes_turns(item as u32, rank))
     }
 
     pub fn receivers(&self, segment: u32) -> impl Iterator<Item = NodeId> {
@@ -64,7 +64,7 @@ impl Layout {
 
 impl Table {
     pub fn new(schedule: &Schedule, random: &mut Rng) -> Self {
-        let mean = SHARE_BYTES * schedule.nodes as u64 / schedule.segments as u64;
+        let mean = schedule.share_bytes * schedule.nodes as u64 / schedule.segments as u64;
         let mut sizes =
             (0..schedule.segments).map(|_| random.u64(mean * 3 / 4..mean * 5 / 4)).collect_vec();
         let mut versions = vec![(0..schedule.segments as u32).collect_vec()];
@@ -82,6 +82,7 @@ impl Table {
             committed_at: None,
             disk_bytes: 0,
             reshuffles: schedule.bug == Some(Bug::Reshuffles),
+            by_id: HashMap::default(),
             layouts: HashMap::default(),
         }
     }
@@ -97,8 +98,12 @@ impl Table {
         for version in 0..self.versions.len() {
             let next = self.layout(members, version, layout.as_deref());
             let layout = layout.insert(next);
-            let first = |share: &Vec<(u32, usize)>| {
-                share.iter().filter(|it| it.1 == 0).map(|it| it.0).collect()
+            let first = |share: &Vec<Stake>| {
+                share
+                    .iter()
+                    .filter(|it| it.standing == Standing::First)
+                    .map(|it| it.segment)
+                    .collect()
             };
             shares.extend(layout.shares.iter().map(first));
         }
@@ -113,12 +118,16 @@ impl Table {
         let least =
             first_shares.iter().map(bytes).max().unwrap_or(0) + self.sizes.iter().max().unwrap();
         self.disk_bytes =
-            ((SHARE_BYTES as f64 * schedule.disk_shares) as u64).max(least * 102 / 100);
+            ((schedule.share_bytes as f64 * schedule.disk_shares) as u64).max(least * 102 / 100);
     }
 
     /// The segment that the next version adds, if one is committed.
     pub fn new_segment(&self) -> Option<u32> {
         self.next().map(|next| (self.versions[0].len() + next - 1) as u32)
+    }
+
+    pub fn segment_of(&self, id: ObjectId) -> u32 {
+        self.by_id[&id]
     }
 
     pub fn next(&self) -> Option<usize> {
@@ -138,6 +147,7 @@ impl Table {
             let part =
                 |segment: &u32| (ObjectId::derived((salt, segment)), self.sizes[*segment as usize]);
             let parts = segments.iter().map(part).collect_vec();
+            self.by_id.extend(parts.iter().map(|it| it.0).zip(segments.iter().copied()));
             let spread =
                 Spread::new(members, ObjectId::derived(0), parts.iter().map(|it| it.1).sum(), None);
             let placement =
@@ -148,7 +158,9 @@ impl Table {
             ];
             for (item, segment) in segments.iter().enumerate().rev() {
                 for (rank, node) in placement.nodes(item as u32).enumerate() {
-                    shares[index(node)].push((*segment, rank));
+                    let standing = placement.standing(item as u32, rank);
+                    let takes_turns = placement.takes_turns(item as u32, rank);
+                    shares[index(node)].push(Stake { segment: *segment, standing, takes_turns });
                 }
             }
             Rc::new(Layout { number, segments: segments.clone(), placement, shares })

@@ -214,7 +214,9 @@ impl World {
             world.at(time.end, Event::Fault { fault, begins: false });
         }
         world.at(0, Event::QueryDue);
-        world.at(SECOND, Event::Commit);
+        if !world.schedule.cloud.is_still {
+            world.at(SECOND, Event::Commit);
+        }
         world.at(0, Event::Operate);
         world
     }

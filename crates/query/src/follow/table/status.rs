@@ -96,6 +96,7 @@ impl FollowedTable {
         let lag = state.served.as_ref().and_then(|served| served.head_at()).map(|at| at.elapsed());
         let trouble = state.mount_error.as_ref().or(state.read_error.as_ref());
         let refusal = || Some(version?.check_named_folders().err()?.to_string());
+        let spread = version.map(|it| it.spread(&self.objects().peers.cluster.members()));
         TableStatus {
             name: self.name.to_string(),
             schema: root.map(|it| columns_of(&it.schema)).unwrap_or_default(),
@@ -118,6 +119,8 @@ impl FollowedTable {
             uncovered_segments: version.map_or(0, |it| it.uncovered_segments() as usize),
             index_bytes: root.map_or(0, |root| root.index_bytes),
             lacking_disk_bytes: self.share.lacking_disk_bytes(),
+            copies: spread.as_ref().map_or(0, |it| it.copies()),
+            third_copy_lacks_bytes: spread.map_or(0, |it| it.lacking_for_three_copies()),
             nodes: self.objects().peers.cluster.members().nodes().len(),
             error: trouble
                 .map(ToString::to_string)
