@@ -19,7 +19,7 @@ from unittest.mock import patch
 
 import pytest
 from changes import writer
-from changes.catalogs import ReadOnly, await_record, point_at, stop
+from changes.catalogs import ReadOnly, await_record, point_at, second_address, stop
 from changes.checks import check, index_folder, index_status, outcome
 from changes.scan import live_rows
 from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
@@ -33,6 +33,11 @@ BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_HOLD_SECONDS": "10"}
 def knows_the_consent():
     """Release 0.5.0 commits unasked, and serves an engine's tags without `keep`."""
     return b" 0.5." not in subprocess.check_output([os.environ["PREVIOUS_BINARY"], "--version"])
+
+
+def choose_if_unasked(lake):
+    if not knows_the_consent():
+        choose_commits(lake, TABLE)
 
 
 @contextmanager
@@ -140,8 +145,7 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figu
                 lake.lakepin("index", "alter", TABLE, "--remove=force", "--wait", *vouched)
             eventually(lambda: outcome(new, TABLE, filter="force > 0") == "bad_request")
 
-            if not knows_the_consent():
-                choose_commits(lake, TABLE)
+            choose_if_unasked(lake)
             lake.store("reset")
             new.start_indexer(0, AWS_ACCESS_KEY_ID="new")
             eventually(lambda: "earlier release" in (new.folder / "indexer-0.log").read_text())
@@ -180,6 +184,25 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figu
         report_figure(f"{catalog}, {old_indexers}, {commits=}: {dict(traffic.counts)}")
 
 
+def test_off_ends_its_commits_and_costs_its_nodes_with_another_login_no_query(tmp_path):
+    """H631."""
+    with Lake(tmp_path) as lake:
+        table = lake.create_table(TABLE, frames(0, 300))
+        with previous_release():
+            old = Service(lake, nodes=1, **BRISK)
+            old.index(table, *FRAME_INDEX)
+            old.restart_node(0, LAKEPIN_CATALOG=second_address(lake))
+        await_record(lake, table)
+        lake.lakepin("index", "commits", TABLE, "off")
+        for first in range(300, 350, 10):
+            assert outcome(old, TABLE) == "ok"
+            writer.append(table, frames(first, 10))
+            written = table.metadata_location
+            old.catch_up(table)
+        assert table.refresh().metadata_location == written
+        assert "lakepin.index" not in table.properties
+
+
 @pytest.mark.parametrize(
     "archive",
     sorted(Path(__file__).parent.rglob("format-[123].tar.gz")),
@@ -195,16 +218,19 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
 
     with Lake(tmp_path) as lake:
         table = register(lake, archive)
-        with previous_release(), Service(lake, nodes=1) as old:
-            if knows_the_consent():
+        if knows_the_consent():
+            with previous_release():
                 choose_commits(lake, TABLE)
+        with previous_release(), Service(lake, nodes=1) as old:
             eventually(lambda: not index_status(lake, table)["rebuilding"])
             old.restart_node(0)
+            for exact in [{"exact": str(it.snapshot_id)} for it in table.snapshots()]:
+                eventually(lambda it=exact: outcome(old, TABLE, snapshot=it) != "index_behind")
             if archive.parent.name == "directories":
                 eventually(lambda: old.status(table)["uncovered_segments"] == 0)
             stop(old.indexers[0])
             choices, before = answers(old)
-        choose_commits(lake, TABLE)
+        choose_if_unasked(lake)
         new = Service(lake, nodes=1, indexers=0)
         assert answers(new) == (choices, before)
         lake.lakepin("verify", TABLE)
@@ -230,7 +256,7 @@ def test_deletes_go_on_from_the_keys_and_delete_files_of_the_previous_release(tm
             positions = writer.position_deletes(table, first_file, [5, 6])
             writer.commit(table, [positions])
             old.catch_up(table)
-        choose_commits(lake, TABLE)
+        choose_if_unasked(lake)
         with Service(lake, **BRISK) as new:
             for start in range(900, 1500, 100):
                 writer.append(table, frames(start, 100))
@@ -266,7 +292,7 @@ def test_a_restore_brings_back_a_definition_that_the_previous_release_kept(tmp_p
             if when == "twice":
                 keep()
             stop(service.indexers[0])
-        choose_commits(lake, TABLE)
+        choose_if_unasked(lake)
         service.restart_node(0)
         service.start_indexer(0)
         commit(300)
