@@ -113,11 +113,11 @@ def test_a_csv_keeps_its_columns(lake, service, tmp_path):
     flags = [f"--since={head_of(table)}", "--format=csv"]
     with following(lake, service.urls[0], "followed.csv", tmp_path / "rows", *flags) as lines:
         lines(1)
-        table.update_schema().add_column("operator", StringType()).move_first("operator").commit()
-        writer.append(table, rows_of([1]).add_column(0, "operator", pa.array(["ann"])))
+        table.update_schema().add_column("_score", StringType()).move_first("_score").commit()
+        writer.append(table, rows_of([1]).add_column(0, "_score", pa.array(["ann"])))
         header, *rows = lines(2)
         assert [it.split(",")[0] for it in [header, *rows]] == ['"frame_id"', "1"]
-        assert rows[0].count(",") == header.count(",")
+        assert rows[0].count(",") == header.count(",") and "ann" not in rows[0]
 
 
 def test_the_command_outlasts_a_restart_of_its_node(lake, service, tmp_path):

@@ -97,8 +97,11 @@ def new_ids(now, then, request, key, earlier_filter=None):
     example = request.get("vector", {}).get("like", "false")
     matching["filter"] = f"({earlier_filter or request.get('filter', 'true')}) AND NOT ({example})"
     if "max_distance" in (vector := request.get("vector", {})):
-        example = now.where(vector["like"])[0] if "like" in vector else None
-        values = vector.get("values") or now.vectors("embedding")[example].tolist()
+        had_it = f"{example} AND embedding IS NOT NULL"
+        source = then if then.where(had_it) else now
+        values = (
+            vector.get("values") or source.vectors("embedding")[source.where(had_it)[0]].tolist()
+        )
         matching["vector"] = {"values": values, "max_distance": vector["max_distance"]}
     elif vector:
         matching["filter"] += " AND embedding IS NOT NULL"
@@ -157,7 +160,7 @@ def test_each_snapshot_has_its_own_time(service, history):
     assert aged > 0
 
 
-@pytest.mark.parametrize("change", ["nothing", "compaction", "upsert"])
+@pytest.mark.parametrize("change", ["nothing", "compaction", "merge", "upsert"])
 def test_an_example_was_no_match(lake, service, change):
     """W603."""
     columns = {"frame_id": pa.int64(), "robot": pa.string(), "embedding": pa.list_(pa.float32())}
@@ -169,8 +172,13 @@ def test_an_example_was_no_match(lake, service, change):
     first = add((1, "a", [1, 0, 0]), (2, "b", [0, 1, 0]), (3, "c", [1, 0, 0.1]))
     service.index(table, "--filter=frame_id,robot", "--vector=embedding")
     add((4, "a", [1, 0.1, 0]), (5, "b", [1, 0, 0.2]), (6, "c", [1, 0, 0.1]))
-    if change == "compaction":
+    if change in ["compaction", "merge"]:
         writer.compact(table)
+    if change == "merge":
+        for frame_id in range(10, 18):
+            add((frame_id, "b", [0, 0, 1]))
+            service.catch_up(table)
+        eventually(lambda: service.status(table)["segments"] < 5)
     if change == "upsert":
         add((1, "a", [1, 0.01, 0]))
     service.catch_up(table)
@@ -181,6 +189,20 @@ def test_an_example_was_no_match(lake, service, change):
         for within, new in [({"max_distance": 0.1}, [4, 5]), ({}, [4])]:
             vector = {"like": like} | within
             assert ids_of(service.search(table, vector=vector, since=since(first, "robot"))) == new
+
+
+def test_the_earlier_snapshot_has_the_examples_vector_of_that_time(lake, service):
+    """W780."""
+    columns = pa.schema({"frame_id": pa.int64(), "embedding": pa.list_(pa.float32())})
+    table = lake.create_table("since.corrected", columns.empty_table())
+    vectors = [[1, 0], [1, 0.1], [0.1, 1], [1, 1]]
+    first = upsert(table, *({"frame_id": id, "embedding": it} for id, it in enumerate(vectors)))
+    service.index(table, "--filter=frame_id", "--vector=embedding")
+    upsert(table, {"frame_id": 0, "embedding": [0, 1]})
+    service.catch_up(table)
+    vector = {"like": "frame_id = 0", "max_distance": 0.4}
+    assert ids_of(service.search(table, vector=vector)) == [2, 3]
+    assert ids_of(service.search(table, vector=vector, since=since(first))) == [2]
 
 
 def test_a_tag_goes_before_a_time_or_an_id(lake, service):

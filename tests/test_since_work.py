@@ -1,10 +1,14 @@
 """The work of `since` follows the rows that were written, whatever the index has done meanwhile."""
 
+import json
+
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import LAKEPIN, Service, eventually
+from harness import LAKEPIN, Lake, Service, eventually
+from harness.job import behind_rest
 from test_since import head_of, ids_of, since
 
 ROWS = 200_000
@@ -75,3 +79,33 @@ def test_a_merge_makes_no_row_a_candidate(lake, service):
     eventually(lambda: service.status(table)["segments"] <= 3)
     ids, sent = new_rows(service, table, first)
     assert ids == [start + 2, start + 3, 2 * ROWS] and sent < ROWS / 2
+
+
+def test_rows_that_a_new_name_mapping_changes_are_new(lake, service):
+    """H635."""
+    table, key = lake.create_table("since.mapped", rows_of([0])[:0]), "schema.name-mapping.default"
+    with table.io.new_output(file := f"{table.location()}/data/imported.parquet").create() as out:
+        pq.write_table(rows_of(range(ROWS)), out)
+    table.add_files([file])
+    whole = table.properties[key]
+    without = json.dumps([it for it in json.loads(whole) if "site" not in it["names"]])
+    table.transaction().set_properties({key: without}).commit_transaction()
+    service.index(table, "--filter=frame_id,site")
+    first = head_of(table)
+    writer.append(table, rows_of([ROWS]))
+    service.catch_up(table)
+    table.refresh().transaction().set_properties({key: whole}).commit_transaction()
+    writer.append(table, rows_of([ROWS + 1]))
+    service.catch_up(table)
+    answer = service.search(table, filter="frame_id > 9 OR site = 0", since=since(first), limit=99)
+    assert ids_of(answer) == [0, 5, ROWS, ROWS + 1]
+
+
+def test_an_id_in_a_flag_needs_no_catalog(tmp_path):
+    """W604."""
+    with Lake(tmp_path) as lake, behind_rest(lake) as rest:
+        table, service = lake.create_table("since.outage", rows_of([0])), Service(lake, nodes=1)
+        service.index(table, "--filter=frame_id")
+        rest.is_open = False
+        flags = [f"--url={service.urls[0]}", f"--since={head_of(table)}", "--since-key=frame_id"]
+        lake.lakepin("search", "since.outage", *flags, "--max-staleness-ms=600000")

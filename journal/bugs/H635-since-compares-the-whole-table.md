@@ -16,6 +16,8 @@ The coordinator finds that from the row maps of the segments that came and went,
 | The root records when rows last came back | Skipped snapshots are not built from their parents, so the mark can miss a return |
 | Compare the keys range by range | It never fails, but takes about eight times as long for each row |
 
+The first fix let a name mapping gain fields. A second tester showed that old rows then have new values, and got 1 new row in place of 2,001. A field whose mapping has changed now counts as indexed anew.
+
 **What is left.** The first query across a merge reads that merge's row maps. Rows that were both compacted and merged since are compared by their keys, as all written rows are.
 
 **Tests.** `tests/test_since_work.py` counts the bytes that nodes send each other.

@@ -9,6 +9,8 @@
 **Fix.** Both flags ask the table first, and a tag or branch of that name wins. One that is not kept is an error, and no reason to guess. A time can always be spelled in another way.
 The web page already looks at the table's tags first. HTTP and Python name the kind, so they do not guess.
 
+The first fix asked the catalog about ids too, so a second tester found that they no longer outlasted its outage. A number is now looked up among the tags that the node knows. One that it overlooks is refused as an unknown id.
+
 **Cost.** One more request, if the text looks like an id or a time.
 
 **Test.** `test_a_tag_goes_before_a_time_or_an_id` in `tests/test_since.py`.

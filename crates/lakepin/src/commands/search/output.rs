@@ -32,6 +32,8 @@ use crate::exit;
 use crate::http::ARROW_STREAM;
 
 const FOREIGN_ANSWER: &str = "the answer is not lakepin's";
+/// The score, the file and the position end a hit, under names that give way to the table's.
+const ADDED_COLUMNS: usize = 3;
 const OTHER_COLUMNS: &str =
     "the queries select different columns, which one file of this format cannot hold";
 /// It gets more underscores where a table has a column of that name.
@@ -239,10 +241,14 @@ impl Output {
         if let Some((csv, header)) = self.format.csv().zip(self.columns.as_ref()) {
             // The header cannot change, so a column that the table has gained is left out.
             let (hits, answer) = read_arrow(&body, None)?;
-            let places = header.fields().iter().map(|field| {
+            let own = |schema: &Schema| schema.fields().len().saturating_sub(ADDED_COLUMNS);
+            let schema = hits.schema();
+            let places = header.fields()[..own(header)].iter().map(|field| {
                 let lost = format!("the table has lost the CSV's column `{}`", field.name());
-                hits.schema().index_of(field.name()).ok().context(exit::usage(lost))
+                let place = schema.index_of(field.name()).ok().filter(|it| *it < own(&schema));
+                place.context(exit::usage(lost))
             });
+            let places = places.chain((own(&schema)..schema.fields().len()).map(Ok));
             let hits = hits.project(&places.collect::<anyhow::Result<Vec<_>>>()?)?;
             write_csv(csv.rows(&hits)?, &mut self.sink)?;
             self.sink.flush()?;

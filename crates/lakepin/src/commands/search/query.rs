@@ -296,7 +296,8 @@ impl QueryArgs {
         if let Some(alias) = self.join.iter().map(|it| &it.0).duplicates().next() {
             bail!(exit::usage(format!("--join names {alias} twice")));
         }
-        let now = self.since_now.or(base.since.as_ref().and_then(|it| it.now));
+        let recorded = base.since.as_ref().filter(|_| self.since.is_none());
+        let now = self.since_now.or(recorded.and_then(|it| it.now));
         let (earlier, key) = base.since.map(|it| (it.snapshot, it.key)).unzip();
         let earlier = self.since.map(|it| it.choice).or(earlier);
         let since = match (earlier, names(&self.since_key).or(key)) {

@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 
 use lakepin_query::api::{
-    NO_SUCH_REF, QueryError, SearchRequest, SnapshotChoice, SnapshotId, parse_time,
+    NO_SUCH_REF, QueryError, SearchRequest, SnapshotChoice, SnapshotId, TableStatus, parse_time,
 };
+use reqwest::Method;
 
 use super::ApiClient;
 
@@ -32,19 +33,28 @@ impl SnapshotText {
         Ok(read)
     }
 
-    /// Makes it the tag or branch of its name, if the table has one. One that cannot be searched is an error.
+    /// Makes it the tag or branch of its name, if the table has one.
     pub async fn prefer_tag(&mut self, mut client: ApiClient) -> anyhow::Result<()> {
         let tag = SnapshotChoice::Ref(self.name.clone());
-        if self.choice == tag {
-            return Ok(());
-        }
-        let trial =
-            SearchRequest { limit: Some(0), snapshot: Some(tag.clone()), ..Default::default() };
-        let is_unknown = |it: &QueryError| it.message.starts_with(NO_SUCH_REF);
-        match client.answer(&trial).await {
-            Ok(_) => self.choice = tag,
-            Err(error) if error.downcast_ref().is_some_and(is_unknown) => {}
-            Err(error) => return Err(error),
+        let is_tag = match self.choice {
+            // An id must outlast an outage of the catalog. A tag that is overlooked is no snapshot's id.
+            SnapshotChoice::Exact(_) => {
+                let status: TableStatus = serde_json::from_slice(&client.ask(Method::GET).await?)?;
+                status.tags.iter().any(|it| it.name == self.name)
+            }
+            SnapshotChoice::AsOf(_) => {
+                let snapshot = Some(tag.clone());
+                let trial = SearchRequest { limit: Some(0), snapshot, ..Default::default() };
+                let is_unknown = |it: &QueryError| it.message.starts_with(NO_SUCH_REF);
+                match client.answer(&trial).await {
+                    Err(error) if error.downcast_ref().is_some_and(is_unknown) => false,
+                    answer => answer.map(|_| true)?,
+                }
+            }
+            _ => true,
+        };
+        if is_tag {
+            self.choice = tag;
         }
         Ok(())
     }

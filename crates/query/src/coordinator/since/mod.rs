@@ -5,11 +5,11 @@
 //! these *candidates* have: first by their bounds, which settles keys that rise with time, and then by their values.
 
 mod earlier;
+mod examples;
 mod written;
 
 use futures::future::try_join_all;
 use itertools::{Itertools, izip};
-use lakepin_segment::RowSet;
 use lakepin_segment::filter::bound::{Condition, Join, KeyRanges, NamedRows};
 use lakepin_segment::filter::{
     Expression, Extent, Predicate, Selected, check_single_valued, resolve_indexed,
@@ -17,6 +17,7 @@ use lakepin_segment::filter::{
 use lakepin_sql::{Context, tables_of_subqueries};
 
 use self::earlier::EarlierQuery;
+use self::examples::EarlierExamples;
 use self::written::Changes;
 use super::aim::Aim;
 use super::aside::Aside;
@@ -30,9 +31,7 @@ use super::source::Source;
 use crate::api::{ErrorCode, QueryError, SearchRequest, Since};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
-use crate::protocol::{
-    Example, Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors,
-};
+use crate::protocol::{Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors};
 
 pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
                               that table what is new, and filter by the keys that it gives";
@@ -157,18 +156,48 @@ fn too_large(request: &SearchRequest) -> QueryError {
 impl Comparison<'_> {
     /// What a matching row must also meet to be new.
     async fn new_rows(&self) -> Outcome<Condition> {
+        self.then.view.check_confines(self.finder.time.end).await.map_err(Failed::Then)?;
+        let examples = match &self.query.plan.ranking {
+            RankBy::Nearest(vector) => Box::pin(self.earlier_examples(vector)).await?,
+            _ => EarlierExamples::default(),
+        };
+        if examples.may_differ
+            && let Some(are_new) = Box::pin(self.after_a_new_aim(&examples)).await?
+        {
+            return Ok(are_new);
+        }
         let changes =
             Changes::between(&self.now.view, &self.then.view, self.earlier.reads_alike).await?;
         let survey = self.survey(changes.by_segments()).await?;
-        let Some(cost) = changes.cost_of_places() else { return self.compared(survey).await };
+        let Some(cost) = changes.cost_of_places() else {
+            return self.compared(survey, &examples).await;
+        };
         if survey.new_rows.min(survey.old_rows) <= cost {
-            match self.compared(survey).await {
+            match self.compared(survey, &examples).await {
                 Err(Failed::Now(it) | Failed::Then(it)) if it.is_too_large() => {}
                 outcome => return outcome,
             }
         }
         let written = Box::pin(changes.by_places(self.finder.node)).await?;
-        self.compared(self.survey(written).await?).await
+        self.compared(self.survey(written).await?, &examples).await
+    }
+
+    /// If the examples' vectors have changed, any row may have come within `max_distance`. So all the earlier
+    /// matches are listed, by the vectors of that time.
+    async fn after_a_new_aim(&self, examples: &EarlierExamples) -> Outcome<Option<Condition>> {
+        let Plan { ranking: RankBy::Nearest(vector), max_distance: Some(_), .. } = &self.query.plan
+        else {
+            return Ok(None);
+        };
+        let aim = self.aim(vector).await?;
+        let earlier = self.earlier_aim(vector, &aim).await.map_err(Failed::Then)?;
+        let Some(earlier) = earlier.filter(|it| it.sweep().queries != aim.sweep().queries) else {
+            return Ok(None);
+        };
+        let mut matching = self.matching_then(self.all_but(examples));
+        matching.among = Some(self.were_within(&earlier, &matching).await.map_err(Failed::Then)?);
+        let any_key = SoughtKeys::Within(KeyRanges::default().complement());
+        self.unmatched(matching, any_key).await.map(Some)
     }
 
     /// Which rows may be new: those that were `written`, and those that have come to match with time.
@@ -190,21 +219,20 @@ impl Comparison<'_> {
 
     /// Counts the candidates, and the earlier matches within their keys' bounds.
     async fn survey(&self, written: NamedRows) -> Outcome<Survey> {
-        let Self { finder, now, then, key, .. } = *self;
+        let Self { now, then, key, .. } = *self;
         let candidates = self.candidates(written).await.map_err(Failed::Now)?;
         if candidates == Condition::Constant(false) {
             return Ok(Survey { candidates, new_rows: 0, old_rows: 0, bounds: Vec::new() });
         }
         let matching = self.matching_now(candidates.clone());
         let (new_rows, bounds) = self.bounds(now, matching).await.map_err(Failed::Now)?;
-        then.view.check_confines(finder.time.end).await.map_err(Failed::Then)?;
         let alike = self.matching_then(within(key, &bounds));
         let (old_rows, _) = self.bounds(then, alike).await.map_err(Failed::Then)?;
         Ok(Survey { candidates, new_rows, old_rows, bounds })
     }
 
     /// The candidates whose keys no earlier match has.
-    async fn compared(&self, survey: Survey) -> Outcome<Condition> {
+    async fn compared(&self, survey: Survey, examples: &EarlierExamples) -> Outcome<Condition> {
         let Survey { candidates, new_rows, old_rows, bounds } = survey;
         if old_rows == 0 {
             return Ok(candidates);
@@ -223,67 +251,36 @@ impl Comparison<'_> {
                 has_key = all(izip!(key, values).map(|(field, it)| among(*field, it)));
             }
         }
-        if let RankBy::Nearest(vector) = ranking {
-            let examples = Box::pin(self.earlier_examples(vector)).await?;
-            has_key = all([has_key, among_rows(examples).is(false)]);
-        }
-        let mut alike = self.matching_then(has_key);
+        let mut alike = self.matching_then(all([has_key, self.all_but(examples)]));
         if let (RankBy::Nearest(vector), Some(_)) = (ranking, max_distance) {
-            let examples = ExampleFinder { needs_all_within: true, ..self.query.examples() };
-            let aim = Box::pin(examples.aim(vector)).await.map_err(Failed::Now)?;
+            let aim = self.aim(vector).await?;
             alike.among =
                 Some(Box::pin(self.were_within(&aim, &alike)).await.map_err(Failed::Then)?);
         } else {
             alike.vector = matching.vector.map(|it| UsableVectors::of(&then.view.root, it.field));
         }
-        let selecting = match key {
-            [field] => Selecting::Sought(*field, sought),
-            _ => Selecting::Tuples(key.into()),
-        };
-        let matched = match (key, finder.keys(then, alike, selecting).await.map_err(Failed::Then)?)
-        {
-            (_, found) if found.list.count() == 0 && !found.has_null => return Ok(candidates),
-            ([field], found) => among(*field, found),
-            (_, found) => Condition::Tuples(key.into(), found.list),
-        };
-        Ok(all([candidates, matched.is(false)]))
+        Ok(all([candidates, self.unmatched(alike, sought).await?]))
     }
 
-    /// The rows that were no hits in the earlier snapshot, since they were the examples there. Each is the
-    /// example's own row if the earlier version has its segment, and else the one row that its filter picks.
-    async fn earlier_examples(&self, vector: &VectorPlan) -> Outcome<NamedRows> {
-        let (picks, field) = ([&vector.like[..], &vector.unlike].concat(), vector.column.field);
-        let (now, then) = (&self.now.view.root.segments, &self.then.view.root.segments);
-        if picks.is_empty() || self.then.view.schema().field_by_id(field).is_none() {
-            return Ok(NamedRows::new([]));
-        }
-        let present = self.query.examples().picked_rows(fastrand::u64(..), &picks, field).await;
-        let own_row = |example: &Example| {
-            let RowId { segment, number } = example.row;
-            let id = now[segment as usize].segment.id;
-            Some(RowId { segment: then.iter().position(|it| it.segment.id == id)? as u32, number })
+    /// Holds for a row unless one of the earlier snapshot's `matching` rows has its key, which is `sought`.
+    async fn unmatched(&self, matching: Matching, sought: SoughtKeys) -> Outcome<Condition> {
+        let selecting = match self.key {
+            [field] => Selecting::Sought(*field, sought),
+            key => Selecting::Tuples(key.into()),
         };
-        let (mut rows, mut open) = (Vec::new(), Vec::new());
-        for (picked, pick) in izip!(present.map_err(Failed::Now)?, picks) {
-            match picked.first().and_then(own_row) {
-                Some(row) => rows.push(row),
-                None => open.push(pick),
-            }
-        }
-        if !open.is_empty() {
-            if !self.earlier.can_pick {
-                return Err(Failed::Now(earlier::lacks("a column that picks an example").into()));
-            }
-            let pick = async |query: &Query<'_>| {
-                query.examples().picked_rows(fastrand::u64(..), &open, field).await
-            };
-            let picked = self.asked_then(pick).await.map_err(Failed::Then)?;
-            rows.extend(picked.iter().filter_map(|it| Some(it.iter().exactly_one().ok()?.row)));
-        }
-        let by_segment = rows.into_iter().map(|it| (it.segment, it.number)).into_group_map();
-        Ok(NamedRows::new(by_segment.into_iter().map(|(index, numbers)| {
-            (then[index as usize].parts_id(), Some(RowSet::from_iter(numbers)))
-        })))
+        let found = self.finder.keys(self.then, matching, selecting).await.map_err(Failed::Then)?;
+        let matched = match self.key {
+            _ if found.list.count() == 0 && !found.has_null => Condition::Constant(false),
+            [field] => among(*field, found),
+            key => Condition::Tuples(key.into(), found.list),
+        };
+        Ok(matched.is(false))
+    }
+
+    /// What the query aims at now.
+    async fn aim(&self, vector: &VectorPlan) -> Outcome<Aim> {
+        let examples = ExampleFinder { needs_all_within: true, ..self.query.examples() };
+        Box::pin(examples.aim(vector)).await.map_err(Failed::Now)
     }
 
     /// How many rows of a `source` are `matching`, and the bounds of each column of the key in their segments.
@@ -316,12 +313,16 @@ impl Comparison<'_> {
         }
         let list =
             async |query: &Query<'_>| query.within_distance().all_rows(aim, matching.clone()).await;
-        self.asked_then(list).await
+        self.asked_of(self.then, list).await
     }
 
-    /// What one `stage` of a query finds in the earlier snapshot.
-    async fn asked_then<T>(&self, stage: impl AsyncFnOnce(&Query) -> Result<T>) -> Result<T> {
-        let (finder, view) = (self.finder, &self.then.view);
+    /// What one `stage` of a query finds in a `source`.
+    async fn asked_of<T>(
+        &self,
+        source: &Source,
+        stage: impl AsyncFnOnce(&Query) -> Result<T>,
+    ) -> Result<T> {
+        let (finder, view) = (self.finder, &source.view);
         let (request, progress) = (SearchRequest::default(), PagingProgress::default());
         let query = Query::new(finder.node, view, &request, &progress, finder.time.clone())?;
         let found = stage(&query).await?;

@@ -38,7 +38,7 @@ pub struct Changes<'a> {
     gone: Vec<&'a SegmentEntry>,
 }
 
-/// The fields that a segment of both versions has indexed anew.
+/// The fields in which a row of both versions may have other values, since they were indexed anew.
 pub fn altered_fields(now: &Root, then: &Root) -> HashSet<i32> {
     let earlier: HashMap<_, _> = then.segments.iter().map(|it| (it.segment.id, it)).collect();
     let supplement_of = |entry: &SegmentEntry, field: i32| {
@@ -52,7 +52,7 @@ pub fn altered_fields(now: &Root, then: &Root) -> HashSet<i32> {
             let fields = supplements.flat_map(|it| it.columns.fields());
             fields.filter(move |field| supplement_of(old, *field) != supplement_of(new, *field))
         });
-    of_pairs.flatten().collect()
+    of_pairs.flatten().chain(remapped_fields(now, then)).collect()
 }
 
 impl<'a> Changes<'a> {
@@ -78,9 +78,8 @@ impl<'a> Changes<'a> {
         };
         let changed = try_join_all(now.root.segments.iter().map(if_changed).collect_vec()).await?;
         let present: HashSet<_> = now.root.segments.iter().map(id_of).collect();
-        let places_tell = reads_alike && maps_names_alike(&now.root, &then.root);
         let gone =
-            then.root.segments.iter().filter(|it| places_tell && !present.contains(&id_of(it)));
+            then.root.segments.iter().filter(|it| reads_alike && !present.contains(&id_of(it)));
         let changed = changed.into_iter().flatten().collect();
         Ok(Self { now, then, changed, gone: gone.collect() })
     }
@@ -126,12 +125,19 @@ impl<'a> Changes<'a> {
     }
 }
 
-/// Whether each column that the earlier version finds by name in a file without ids is still found so.
-fn maps_names_alike(now: &Root, then: &Root) -> bool {
-    match (&now.name_mapping, &then.name_mapping) {
-        (Some(new), Some(old)) => old.fields().iter().all(|it| new.fields().contains(it)),
-        (new, old) => new == old,
+/// The fields that one version finds by other names than the other, in a file without ids.
+fn remapped_fields(now: &Root, then: &Root) -> Vec<i32> {
+    let [new, old] =
+        [now, then].map(|it| it.name_mapping.as_ref().map_or(&[][..], |it| it.fields()));
+    let only_new = new.iter().filter(|it| !old.contains(it));
+    let mut open = only_new.chain(old.iter().filter(|it| !new.contains(it))).collect_vec();
+    let mut fields = Vec::new();
+    while let Some(mapped) = open.pop() {
+        // The shape of a list or a struct has the negative of its id.
+        fields.extend(mapped.field_id().into_iter().flat_map(|id| [id, -id]));
+        open.extend(mapped.fields().iter().map(|it| &**it));
     }
+    fields
 }
 
 async fn files_of(view: &View, segments: &[&SegmentEntry]) -> Result<Vec<Arc<Files>>> {
