@@ -34,4 +34,32 @@ A coordinator's own buffers are still reserved by estimates. A reply from anothe
 
 ## Cost
 
-A query for a few rows of a large column now reads its bins each time, and in one more wave if they are not cached.
+These are one node's CPU ms on 8M rows in eight segments, with a new filter for each query. Each is the median of six warm queries, in three alternating runs of development builds. The machine was very busy, so differences under a quarter are noise.
+
+| Query | Before | After |
+|---|---|---|
+| A count by 8 models | 3.7 to 6.2 | 4.3 to 5.4 |
+| A count by 40,000 episodes | 77 to 84 | 52 to 77 |
+| A mean by model and frame | 98 to 118 | 84 to 100 |
+| Distinct episodes by model | 17 to 23 | 14 to 20 |
+| A count by a list of tags | 12 to 15 | 9 to 15 |
+| Facets of models and tags | 13 to 16 | 11 to 15 |
+| A facet of episodes | 78 to 101 | 65 to 98 |
+| A facet of `id % 10` | 1,055 to 1,105 | 706 to 736 |
+| A facet of a float, in one episode | 44 to 45 | 22 to 23 |
+| A count by a joined column | 5.5 to 6.3 | 5.7 to 7.4 |
+| A mean of a joined column | 37 to 46 | 13 to 14 |
+
+The first query that decodes a column of unique numbers took 329 ms, and 257 before. A release build without link-time optimisation was also timed against 0.6.0, which has it. There that query took 587 ms and 225, and the facet of episodes 65 and 48.
+
+The next are single runs of those two release builds, on one segment of 6M rows with a cache of 1 GiB. Each query matches one episode.
+
+| Query | 0.6.0 | After |
+|---|---|---|
+| `count(DISTINCT id)` | 129 | 3 |
+| `count(DISTINCT uuid)` | 457 | 170 |
+| `distinct_by` on that UUID | 1,163 | 1,164 |
+
+For ten clients at once that asked for all rows, the node answered one to three and refused the others, with a peak of 1,676 MiB.
+
+Two costs were not timed. Where a cache is large enough to have kept a large column's values, a query for a few rows now reads their bins each time. And a step that needs more than a client's share from the cache's disk in one wave now gets 429, as it does from the store.
