@@ -99,8 +99,28 @@ Before each round, the query scores every group if its searches would by then ha
 So a search counts as 1,500 rows, and 25 for each group. Its cost follows its depth, which makes a list that is too deep dearer than one more round. The study began with ten groups for each clip, and the code begins with three and 80 more, which is the same for ten hits.
 A query never gives its best clips so far, even with `allow_partial`, since an early stop is what gave 0.05.
 
+## The cost
+
+The table had 10M of the sandbox's frames, with 64 dimensions and the seed 73, and one node had three cores. Release builds answered the same nine examples of each kind, in three turns each. The requests are those of `bench/run.py features --only clips`.
+These are the median and the greatest CPU times in seconds. In the last turn a compiler shared the cores.
+
+| Example | 0.6.0 | With the proof | Times as much |
+|---|---|---|--:|
+| 8 rows | 0.10, 0.49 | 0.89, 1.5 | 9 |
+| 30 rows | 0.25, 0.43 | 9.7, 38 | 38 |
+| 30 rows, and 100 hits | 0.66, 1.7 | About 40, 52 | 60 |
+| 30 rows under `model = 'v6'` | 0.08, 0.09 | 31, 45 | 400 |
+| 100 rows | 0.17, 0.95 | Over 50, over 106 | Over 300 |
+
+**Five of the nine examples of 100 rows missed a deadline of 60 s,** three of them in the last turn, and so did one with 100 hits. The old rule had 0.99 to 1.0 of the new hits on this table, and never a better one. So here the proof buys certainty and hardly a hit.
+
+I had expected ten times the cost, which holds on 600,000 rows: 30 rows took 0.4 s there. At 10M rows one search for 110 groups took 27 to 407 ms, and one for 990 took 125 to 576. Its cost follows the cells that it reads, up to 35,000, and most examples need two or three rounds.
+Leaving the scored groups out of a search by a filter saved nothing, since it read as many cells. So the default deadline of these queries is now 60 s.
+
 ## What remains
 
+- Neighbouring rows read nearly the same cells, each for itself. One pass over those cells for all rows should gain most, and was not built.
+- The last round searches for every row, although part of them might complete the proof. The choice of a scan takes a search's cost from small tables, so on large ones it comes late.
 - Every clip of a group is bounded, so a group of a million rows costs as much as that.
 - A page after the first searches as deep again, and a deeper search does not go on from the last.
 - Where all episodes have rows near the example, every group is scored. Beyond 2,000,000 matching rows that is refused.

@@ -2,6 +2,7 @@
 
 import json
 import random
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from itertools import islice, product
 
@@ -286,6 +287,19 @@ def test_a_query_that_runs_out_of_time_gives_no_clips_and_says_what_would_help(s
     request = {"clips": {"by": ["episode"], "order": "tick"}, "vector": {"like": "episode = 1"}}
     with pytest.raises(Refused, match="deadline_exceeded: .*shorten the example"):
         service.search(noisy[0], **request, allow_partial=True, deadline_ms=1)
+
+
+def test_by_default_they_may_take_longer_than_other_queries(lake, service, table):
+    """The example and its contenders are read in turn, which takes over 5 s in all."""
+    url, frames = f"{service.urls[0]}/v1/tables/{TABLE}/search", lakepin.Client(service.urls)
+    lake.store("faults", [{"fault": "stall", "stall_ms": 2800, "key": "parquet$"}])
+    try:
+        with ThreadPoolExecutor(1) as pool:
+            reply = pool.submit(service.http.post, url, json=MOMENT)
+            assert len(frames.table(TABLE).search(clips=BY_EPISODE, like=LIKE)) == 10
+            assert len(reply.result().json()["hits"]) == 10
+    finally:
+        lake.store("faults", [])
 
 
 def in_arrow(rows):

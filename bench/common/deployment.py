@@ -49,7 +49,7 @@ def call(url: str, method: str = "GET", body: object = None) -> bytes:
     if token := os.environ.get("LAKEPIN_TOKEN"):
         headers["authorization"] = f"Bearer {token}"
     request = urllib.request.Request(url, data, headers, method=method)
-    with _http.open(request, timeout=30) as response:
+    with _http.open(request, timeout=70) as response:
         return bytes(response.read())
 
 

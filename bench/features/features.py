@@ -195,6 +195,7 @@ def episode_features(table: Frames, client: lakepin.Table) -> dict[str, Callable
         "clips of 30 rows": lambda: moment(30),
         "clips of 100 rows": lambda: moment(100),
         "clips of 30, filter": lambda: moment(30) | {"filter": table.usual},
+        "clips of 30, 100 hits": lambda: moment(30) | {"limit": 100},
     }
 
 

@@ -63,6 +63,9 @@ class Client:
         [node] = self.random.choices(range(len(shares)), shares)
         patience = deadline_of(query) + PATIENCE_SECONDS
         is_batch = query["kind"] == "batch"
+        if {"clips", "vector"} <= query["request"].keys():
+            # Their own default is longer than that of the other queries.
+            query = query | {"request": {"deadline_ms": DEFAULT_DEADLINE_MS} | query["request"]}
         url = self.urls[node].replace("/search", "/batch") if is_batch else self.urls[node]
         options = {
             "data": orjson.dumps(query["request"]),

@@ -172,7 +172,9 @@ class Attempt:
         return json.loads(self.node.call(path, None, self._allowed_ms(DEFAULT_DEADLINE_MS) / 1e3))
 
     def post(self, path: str, request: dict[str, Any]) -> bytes:
-        deadline_ms = self._allowed_ms(request.get("deadline_ms", DEFAULT_DEADLINE_MS))
+        is_by_example = "clips" in request and "vector" in request
+        usual_ms = int(LONGEST_DEADLINE_S * 1e3) if is_by_example else DEFAULT_DEADLINE_MS
+        deadline_ms = self._allowed_ms(request.get("deadline_ms", usual_ms))
         body = encode(request | {"deadline_ms": deadline_ms})
         return self.node.call(path, body.encode(), deadline_ms / 1e3)
 

@@ -59,7 +59,7 @@ impl Lanes {
             || request.has_aggregates()
             || request.limit > Some(MOST_LIGHT_HITS)
             || request.vector.as_ref().is_some_and(is_many_searches)
-            || request.vector.is_some() && request.clips.is_some()
+            || request.has_clips_by_example()
             || expression_bytes(request) > SMALL_REQUEST_BYTES;
         if request.is_bulk() {
             Lane::Bulk

@@ -74,7 +74,7 @@ pub struct SearchRequest {
     /// An earlier answer's `reading`. The query then means what it meant there, or is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reading: Option<Reading>,
-    /// How long the query may take. Default 5,000, at most 60,000.
+    /// How long the query may take. At most 60,000, which is the default for clips by example. For others it is 5,000.
     #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u64>,
     /// Lists what cannot be read in `skipped`, instead of failing.
@@ -139,6 +139,11 @@ impl SearchRequest {
     /// Whether only the rows within a distance match.
     pub fn has_max_distance(&self) -> bool {
         self.vector.as_ref().is_some_and(|vector| vector.max_distance.is_some())
+    }
+
+    /// Whether it asks for clips by example, which take a search for each row of that.
+    pub(crate) fn has_clips_by_example(&self) -> bool {
+        self.clips.is_some() && self.vector.is_some()
     }
 
     /// What an encoder has made of its prompt or picture.

@@ -223,7 +223,9 @@ fn late(time: Range<Instant>) -> QueryError {
 }
 
 fn deadline_of(request: &SearchRequest, arrived: Instant) -> Result<Instant, QueryError> {
-    let deadline_ms = request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS);
+    let usual =
+        if request.has_clips_by_example() { limits::DEADLINE_MS } else { DEFAULT_DEADLINE_MS };
+    let deadline_ms = request.deadline_ms.unwrap_or(usual);
     if !(1..=limits::DEADLINE_MS).contains(&deadline_ms) {
         return Err(plan::bad(
             "deadline_ms",

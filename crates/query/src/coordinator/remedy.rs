@@ -4,15 +4,15 @@ use crate::api::{ErrorCode, QueryError, SearchRequest};
 
 const WITHIN_A_DISTANCE: &str = "Finding every row within `max_distance` can take a full scan: raise \
     `deadline_ms`, narrow the filter, lower the distance, or leave it out and ask for the best hits";
-const CLIPS_BY_EXAMPLE: &str = "Clips take a search for each row of their example: raise \
-    `deadline_ms`, shorten the example, lower `limit`, or narrow the filter to few rows";
+const CLIPS_BY_EXAMPLE: &str = "Clips take a search for each row of their example: shorten \
+    the example, lower `limit`, narrow the filter to few rows, or raise `deadline_ms`";
 
 /// The `error` of a `request`, with any remedy.
 pub fn with_remedy(error: QueryError, request: &SearchRequest) -> QueryError {
     let remedy = match request {
         _ if error.code != ErrorCode::DeadlineExceeded => return error,
         _ if request.has_max_distance() => WITHIN_A_DISTANCE,
-        SearchRequest { clips: Some(_), vector: Some(_), .. } => CLIPS_BY_EXAMPLE,
+        _ if request.has_clips_by_example() => CLIPS_BY_EXAMPLE,
         _ => return error,
     };
     error.code.because(format!("{}. {remedy}", error.message))

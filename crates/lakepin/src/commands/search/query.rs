@@ -97,7 +97,7 @@ pub struct QueryArgs {
     /// Accept a snapshot that was the head this long ago, as in an outage [default: 60,000]
     #[arg(long, value_name = "MS")]
     max_staleness_ms: Option<u64>,
-    /// How long a page may take [default: 5,000, or 60,000 with --all]
+    /// How long a page may take [default: 5,000, or 60,000 with --all or for clips by example]
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u64>,
     /// List what cannot be read instead of failing
