@@ -105,7 +105,7 @@ A frame that shares an object with the query, but not its scene, lies in a cell 
 - A mark records the residual of one [stretch](vector-clustering.md#what-the-index-holds). Each cell also has a mark for its *offset* from its group, which shows things that stay in view. A cell of outliers has a third, for its offset from the cell that its rows left.
 - Residuals are *whitened*, which gives all directions the same variance. Otherwise the few directions in which frames drift would make most residuals alike. A mark keeps the signs of up to 256 whitened axes, and three numbers from which its rows' scores can be estimated.
 - Marks are divided into five *tiers* by their whitened length: the longest 1/256 of the stretches, the rest of their longest 1/16, their *bulk*, the longest 1/16 of the offsets, and the other offsets.
-- A mark is *inward* if its rows lie mostly towards the table's centre from their centroid, as the short ones among rows of uneven length do. No probe finds those, so each shard counts them.
+- A mark is *radial*, at first called inward, if its rows lie mostly towards the table's centre from their centroid, as the short ones among rows of uneven length do. No probe finds those, so each shard counts them.
 - In each shard, a tier is cut into lists of 8 to 32 marks on average, by a hash that like directions tend to share. A *probe* reads the best lists for one direction.
 
 | Rows of 256 dimensions | Rows a mark | Memory, bytes a row | CPU µs a row to make |

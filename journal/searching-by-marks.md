@@ -1,7 +1,7 @@
 # Searching by marks
 
 Release 0.4.0 kept its recall by a guess. If a query's hits seemed weak, it took the closer look, a pass over all matching stretches. Three fixes of that guess sent most of the mix through the table, and it still failed on a hundred cameras ([W67](bugs/W67-far-rows-make-weak-hits-strong.md)).
-Now every search probes the directory's [marks](marks.md#what-a-mark-holds), and nothing asks whether hits are weak.
+Now every search probes the directory's [marks](marks.md#what-a-mark-holds), and nothing asks whether hits are weak. [A later entry](evidence-beyond-chance.md) has the tests of its estimate.
 
 Figures come from `corpus` unless they say otherwise, on a machine whose load was 40 to 200. So counts are given where they can be. Seeds 1 to 5 were used for tuning.
 
@@ -162,7 +162,7 @@ The *closer look* ranks all matching cells again by the means of their stretches
 - It takes less time than the probes or the scans that are needed, as it does with few matches.
 - No probe could find enough of what was missed. This mostly concerns a remote query without clear hits, on a table whose residuals recur.
 - The segments are so few that they rank their own cells, and the query is remote or is surrounded by hundreds of cells.
-- The table has many [inward marks](marks.md#what-a-mark-holds), and its centre is about as near to the query as the last hit is. The short rows of any cell may then be hits.
+- The table has many [radial marks](marks.md#what-a-mark-holds), and its centre is about as near to the query as the last hit is. The short rows of any cell may then be hits.
 
 #### Cells that surround the query
 

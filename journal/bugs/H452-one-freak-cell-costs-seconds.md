@@ -23,4 +23,4 @@ The figures at 1M rows are for cosine and l2, with 30 queries each, and those at
 Six hard shapes at 12M rows, on another fresh seed, have the same mean and lowest recall to three places with the fix and without. The lowest is 0.970. A tester's new shapes then found [W580](W580-faint-glimpses-of-the-querys-scene.md).
 On the real nodes, a profile of ten seconds had the look at a fifth of the node's time before, and under 2% afterwards.
 
-**Test.** `a_larger_spread_refutes_the_curve_where_one_cell_may_not` in `crates/corpus/tests/small.rs` holds the recall. No test shows the saving, which needs a table of many millions of rows.
+**Test.** `a_larger_spread_refutes_the_curve_where_one_cell_may_not` in `crates/corpus/tests/small.rs` holds the recall. No test shows the saving, which needs a table of many millions of rows. [One rule](../evidence-beyond-chance.md#the-rule) has since replaced all of this fix but the second spread.

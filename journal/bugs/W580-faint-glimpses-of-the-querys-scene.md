@@ -37,4 +37,4 @@ Searches that meet no glimpse still miss, and one had only three of its ten hits
 **Cost.** At 10M rows, no typical query and no prompt scans a cell more. At a billion rows it was not measured. At least the 1.5% of H452 get the longer tail there, unless they have it already.
 On `glimpses` at 1M rows, searches scan a quarter more cells, and go from 0.972 and 0.968 to 0.983 and 0.980. So the limits of `glimpses_of_the_querys_scene_in_others` rose from 264,000 records, 2,190 cells and 4.9 rounds to 326,000, 2,830 and 5.4.
 
-**Test.** `a_lean_towards_the_scene_that_refutes_nothing_lengthens_the_tail` in `crates/corpus/tests/small.rs`, which had 0.923 before.
+**Test.** `faint_glimpses_where_the_closer_look_is_dear` in `crates/corpus/tests/small.rs`. [One rule](../evidence-beyond-chance.md#the-rule) has since replaced this fix and `hasty_look`.

@@ -1,7 +1,20 @@
-# W601: blurred frames
+# W601: recall was 0.85 to 0.93 where a few frames are blurred
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** Recall is 0.85 to 0.93 where a few frames are blurred towards the table's mean.
+**How it showed.** In one episode in fifty, blur takes a dozen frames up to half of the way to the table's mean. Searches among other scenes, or for one hit a scene, missed those frames.
 
-It is open.
+**Cause.** Such rows are nearer to all queries than their cells are, and no probe finds them, as in [W94](W94-a-prompt-near-the-mean.md). The closer look stood in only if 0.8% of all marks leant so. This table has 0.02%.
+
+**Fix.** A mounted shard keeps the marks that go furthest towards the centre, and a search reads those for as long as they lead to hits. [Another entry](../evidence-beyond-chance.md#rows-that-lean-towards-the-centre) has the options.
+It needs nothing new in the store, so it holds for every index that has marks.
+
+| The tester's tables, on real nodes | Lowest kind before | After |
+|---|---|---|
+| Seed 1 | 0.853 | 0.997 |
+| Seed 2 | 0.901 | 0.998 |
+| 3M rows of 128 dimensions under `l2`, on another seed | 0.903 | 0.997 |
+
+**Cost.** Mounted marks take a 64th more memory. The reference mix at 10M rows reads 6% more marks, and scans no more cells. Searches whose hits are blurred take up to two more rounds.
+
+**Tests.** `blurred_frames_of_other_scenes` in `crates/corpus/tests/small.rs`, which had 0.863 before, and `more_blurred_frames_than_a_search_first_reads_marks_of`. The corpus has nine new cases, such as `blurs` and `blurred-blends`.
