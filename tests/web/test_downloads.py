@@ -107,8 +107,9 @@ def test_an_older_snapshots_columns_keep_their_own_types(page, lake, service):
     assert download(page, "CSV") == written(lake, service, "saved.retyped", *flags)
 
 
-def test_an_approximate_ranking_starts_as_shown_in_pages_that_fit(page, service, table):
-    visit(page, service, vector="frame_id = 7")
+@pytest.mark.parametrize("distance", ["", "1.5"])
+def test_an_approximate_ranking_starts_as_shown_in_pages_that_fit(page, service, table, distance):
+    visit(page, service, vector="frame_id = 7", max_distance=distance)
     button(page, "Next page").click()
     expect(page.locator(".hit")).to_have_count(48)
 

@@ -151,12 +151,13 @@ export class Result {
 
   /**
    * Its first `wanted` hits in another `form`, page by page. An approximate ranking depends on the
-   * size of its pages, so the hits on show are asked for as they were.
+   * size of its pages and on a count, so the hits on show are asked for as they were.
    */
   async *again(wanted, { form, select = this.request.select }, signal) {
     const shown = this.hits;
     const mayShift = Boolean(this.request.vector) && !this.request.exact;
-    let request = { ...this.request, select, reading: this.reading };
+    const count = mayShift && this.#first.count;
+    let request = { ...this.request, select, count, reading: this.reading };
     let [given, most] = [0, DOWNLOAD_PAGE_HITS];
     while (given < wanted) {
       const asShown = mayShift && given < shown.length;
@@ -176,7 +177,7 @@ export class Result {
       yield { ...page, hits };
       if (!page.next_cursor) return;
       given += hits.length;
-      request = { ...request, cursor: page.next_cursor };
+      request = { ...request, count: false, cursor: page.next_cursor };
     }
   }
 
