@@ -5,6 +5,6 @@ Of the answers, 13 to 16% take over 400 ms, so 74 to 87% of the peak's rate is a
 
 **Cause, by reasoning.** A line that has stood serves its newest query and refuses its oldest, which has by then waited. Those that it serves once it has drained have waited too.
 
-**An untried cure.** Displace a client's oldest query once a window's worth of its newer ones has arrived, and do not take a line for recovered only because it ran empty.
+**A cure that is not in.** [Short lines](../steering-by-work.md#short-lines) took the median refusal from about 250 ms to 30 in the simulation. Two of its fault tests then failed, which pass only by chance today, and those have to be cured first.
 
-**Tests.** It has none. `bench/events.py --event overloaded` shows it.
+**Tests.** `in_a_lasting_overload_no_query_waits_long_for_its_refusal` in `crates/serving/src/admission/tests.rs` is expected to fail. `bench/events.py --event overloaded` shows it.

@@ -28,4 +28,4 @@ A watcher reads each file once, for itself and all who ask, and only from the fo
 - A REST catalog sends the metadata in its reply, so each node loads all of it. `snapshots=refs` would name the file, and the relay could then give the rest.
 - A node's first file of a table comes from the store. So does one that differs by over 8 MiB, as after the `iceberg` crate's own commits, which shuffle the snapshots.
 
-**Tests.** `tests/test_relayed_metadata.py` counts the reads, and `crates/lake/src/relay/pieces.rs` the bytes. The parsing has none.
+**Tests.** `tests/test_relayed_metadata.py` counts the reads, and `crates/lake/src/relay/pieces.rs` the bytes. One in `crates/lake/src/loader.rs` shows the parsing, and is expected to fail.

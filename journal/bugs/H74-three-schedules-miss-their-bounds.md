@@ -65,3 +65,8 @@ All of the first 1,000 schedules now pass, with a worst share of 0.32. The other
 
 Before this, the cluster of seed 9331 missed in one of 1,124 streams, with a p99 of 404 ms, and a test expected that. Just after this fix none of 4,000 streams missed, so that test was deleted, although nothing had been aimed at its cause.
 It was later brought back as one that must pass, and failed: of the streams 1,260 to 2,999, stream 1,976 misses, with 430 ms. That miss was not traced. It came after further changes of the policies, which give each seed other streams: a build from before them had found none when it was stopped after eight minutes. So `the_same_holds_with_every_stream` is again expected to fail. It begins with that stream, since all of them take nine minutes of CPU time.
+
+## After admission by work
+
+That change gave each seed other streams again. A search of 13 CPU minutes, or some 3,000 streams, then found none in which seed 9331 misses. Nothing was aimed at its cause, so it may still miss more rarely.
+`the_same_holds_with_every_stream` could so no longer be expected to fail. In its place `most_queries_are_answered_while_a_node_is_slow_and_a_small_disk_shrinks` is, whose seed 6147 missed in 12 of 100 streams before the change. Fifty streams of 9331 must still pass.

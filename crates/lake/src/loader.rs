@@ -155,3 +155,44 @@ impl Loader {
 fn marker_in(folder: &str, table: uuid::Uuid) -> String {
     format!("{folder}/{table}.json")
 }
+
+#[cfg(test)]
+mod tests {
+    use iceberg::spec::{NestedField, Operation, PrimitiveType, Schema, Snapshot, Summary};
+    use iceberg::{TableCreation, TableUpdate};
+
+    use super::*;
+    use crate::{Catalog, CatalogConfig};
+
+    /// Known bug H626.
+    #[tokio::test]
+    #[should_panic(expected = "an old snapshot was parsed again")]
+    async fn a_commit_leaves_the_earlier_snapshots_as_they_were_parsed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, name) = (folder.path().display(), "robots.frames".parse().unwrap());
+        let config = CatalogConfig::new(format!("sqlite:///{folder}/catalog.db"));
+        let catalog = Catalog::connect(&CatalogConfig { create: true, ..config }).await.unwrap();
+        let id = NestedField::optional(1, "id", PrimitiveType::Long.into());
+        let creation = TableCreation::builder()
+            .name("frames".to_owned())
+            .location(format!("file://{folder}/frames"))
+            .schema(Schema::builder().with_fields([id.into()]).build().unwrap());
+        let mut states = vec![catalog.create_table(&name, creation.build()).await.unwrap()];
+        for (last, id) in [(0, 1), (1, 2)] {
+            let snapshot = Snapshot::builder()
+                .with_snapshot_id(id)
+                .with_sequence_number(id)
+                .with_timestamp_ms(states[last].metadata.last_updated_ms())
+                .with_manifest_list("list")
+                .with_summary(Summary {
+                    operation: Operation::Append,
+                    additional_properties: HashMap::new(),
+                });
+            let added = vec![TableUpdate::AddSnapshot { snapshot: snapshot.build() }];
+            states
+                .push(catalog.for_writer().commit(&states[last], Vec::new(), added).await.unwrap());
+        }
+        let first = |state: usize| states[state].metadata.snapshot_by_id(1).unwrap();
+        assert!(Arc::ptr_eq(first(1), first(2)), "an old snapshot was parsed again");
+    }
+}

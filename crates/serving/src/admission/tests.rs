@@ -1,7 +1,7 @@
 //! The gate in front of a small model of four cores and a store.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use super::gate::MOST_WAITING;
@@ -23,6 +23,7 @@ struct Seen {
     cores: f64,
     refused: usize,
     slowest: Duration,
+    slowest_refusal: Duration,
 }
 
 fn load(client: u64, lane: Lane, cost_ms: f64, cores: f64) -> Load {
@@ -30,9 +31,13 @@ fn load(client: u64, lane: Lane, cost_ms: f64, cores: f64) -> Load {
     Load { priority, cost_ms, per_second: cores * 1000.0 / cost_ms }
 }
 
-/// Runs the gate in front of cores that serve in order of arrival, and a store after them.
 fn run(loads: &[Load], store: Duration) -> Vec<Seen> {
-    let mut random = fastrand::Rng::with_seed(1);
+    run_with_seed(1, loads, store)
+}
+
+/// Runs the gate in front of cores that serve in order of arrival, and a store after them.
+fn run_with_seed(seed: u64, loads: &[Load], store: Duration) -> Vec<Seen> {
+    let mut random = fastrand::Rng::with_seed(seed);
     let (mut gate, mut seen) = (Gate::new(CORES as usize), vec![Seen::default(); loads.len()]);
     let mut queries = Vec::new();
     let mut ends = BinaryHeap::<Reverse<(Duration, QueryId, Duration, Duration)>>::new();
@@ -42,8 +47,12 @@ fn run(loads: &[Load], store: Duration) -> Vec<Seen> {
         for (index, load) in loads.iter().enumerate() {
             if random.f64() < load.per_second / 20_000.0 {
                 let outcome = gate.arrive(queries.len() as u64, load.priority);
-                seen[index].refused += usize::from(outcome.is_err() && now > warm);
                 queries.push((index, now));
+                if let Some(Refused(id)) = outcome.err().filter(|_| now > warm) {
+                    let waited = now - queries[id as usize].1;
+                    seen[index].refused += 1;
+                    seen[index].slowest_refusal = seen[index].slowest_refusal.max(waited);
+                }
             }
         }
         while let Some(&Reverse((_, id, began, queued))) = ends.peek().filter(|end| end.0.0 <= now)
@@ -87,13 +96,66 @@ fn at_twice_the_peak_the_cores_stay_full_and_answers_stay_quick() {
     }
 }
 
+/// Known bug H370.
+#[test]
+#[should_panic(expected = "a refusal was late")]
+fn in_a_lasting_overload_no_query_waits_long_for_its_refusal() {
+    for cost_ms in [4.0, 40.0] {
+        let seen = &run(&[load(1, Lane::Light, cost_ms, 8.0)], Duration::from_millis(120))[0];
+        assert!(seen.cores > 3.8, "{seen:?}");
+        assert!(seen.slowest_refusal < Duration::from_millis(100), "a refusal was late: {seen:?}");
+    }
+}
+
+/// The state of a light lane after many queries with these bills, of which some are always waiting.
+fn after(bills: &[Bill]) -> Occupancy {
+    let (mut gate, mut running) = (Gate::new(1), VecDeque::new());
+    let mut ids = 0..;
+    for bill in bills.iter().cycle().take(2000) {
+        while gate.occupancy(Lane::Light).waiting == 0 {
+            gate.arrive(ids.next().unwrap(), Priority::default()).unwrap();
+            running.extend(gate.admit());
+        }
+        gate.leave(running.pop_front().unwrap(), bill);
+        running.extend(std::iter::from_fn(|| gate.admit()));
+    }
+    gate.occupancy(Lane::Light)
+}
+
+/// That of a query whose calls each worked for a millisecond, after such waits.
+fn answered_after(waits_ms: impl IntoIterator<Item = u64>) -> Bill {
+    let (mut bill, worked) = (Bill::default(), Duration::from_millis(1));
+    for queued in waits_ms.into_iter().map(Duration::from_millis) {
+        bill.add_call(Timing { queued, worked, ..Timing::default() });
+        (bill.took, bill.is_answered) = (bill.took.max(queued + 3 * worked), true);
+    }
+    bill
+}
+
+/// H622.
+#[test]
+fn cheap_queries_that_meet_no_queue_do_not_widen_the_window_for_costly_ones() {
+    let (cheap, costly) = (answered_after([0]), answered_after([200; 15]));
+    for bills in [&[cheap, costly][..], &[cheap, cheap, cheap, costly]] {
+        let left = after(bills);
+        assert!(left.is_congested && left.window < 8, "{left:?}");
+    }
+}
+
 #[test]
 fn greedy_clients_split_by_cost_what_a_modest_one_leaves() {
     let loads = [(1, 4.0, 1.0), (2, 2.0, 8.0), (3, 16.0, 20.0)];
     let loads = loads.map(|(client, cost_ms, cores)| load(client, Lane::Light, cost_ms, cores));
-    let seen = run(&loads, Duration::from_millis(120));
-    assert!(seen[0].refused == 0 && seen[0].slowest < Duration::from_millis(250), "{seen:?}");
-    assert!(seen[1..].iter().all(|greedy| (1.25..1.75).contains(&greedy.cores)), "{seen:?}");
+    let mut slowest = Vec::new();
+    for seed in 1..=24 {
+        let seen = run_with_seed(seed, &loads, Duration::from_millis(120));
+        assert_eq!(seen[0].refused, 0, "{seen:?}");
+        assert!(seen[1..].iter().all(|greedy| (1.25..1.75).contains(&greedy.cores)), "{seen:?}");
+        slowest.push(seen[0].slowest);
+    }
+    // Now and then a burst takes the modest client beyond its share, and it then waits like the others.
+    let late = slowest.iter().filter(|it| **it >= Duration::from_millis(250));
+    assert!(late.count() <= 4, "{slowest:?}");
 }
 
 #[test]

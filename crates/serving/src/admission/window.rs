@@ -2,7 +2,7 @@
 //!
 //! Queries beyond those that fill the cores only stand in queues. So, as in the delay-based kinds of
 //! TCP, each query that ends takes from the window the part of its time that it stood in a queue for
-//! too long, and one that met hardly any queue widens it.
+//! too long, and one that met hardly any queue widens it. Each counts by the work that it was.
 
 use std::time::Duration;
 
@@ -72,8 +72,8 @@ impl AdmissionWindow {
     /// Takes in a query that has ended, of so many that were `running`. In the time that one query
     /// takes, the window about doubles or halves at most.
     pub fn steer(&mut self, bill: &Bill, pressure: Duration, running: usize) {
-        let (queue, weight) = (bill.queue().max(pressure), 1.0 / running.max(FEWEST_HEARD) as f64);
         self.cost = Some(self.cost.map_or(bill.cpu, |mean| bill.blended_into(mean)));
+        let (queue, weight) = (bill.queue().max(pressure), self.weight_of(bill, running));
         let fullness = queue.div_duration_f64(TARGET_QUEUE);
         self.fullness += (fullness.min(2.0) - self.fullness) * weight;
         self.busiest = (self.busiest - PEAK_FADES).max(running as f64);
@@ -89,6 +89,14 @@ impl AdmissionWindow {
             self.size *= 1.0 + weight * off_target.max(idleness);
         }
         self.size = self.size.min(self.resting().max(2.0 * self.busiest)).max(self.harmless());
+    }
+
+    /// A query's part of the work that runs. Cheap ones pass the queues of the others, and so say little of
+    /// what more the cores could take. One that failed has not been told all that it cost.
+    fn weight_of(&self, bill: &Bill, running: usize) -> f64 {
+        let is_known = bill.is_answered && !self.cost().is_zero();
+        let mean_queries = if is_known { bill.cpu.div_duration_f64(self.cost()) } else { 1.0 };
+        (mean_queries / running.max(FEWEST_HEARD) as f64).min(1.0 / FEWEST_HEARD as f64)
     }
 
     /// Its size while a more urgent lane is congested. Long queries make way at once, since each

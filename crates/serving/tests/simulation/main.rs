@@ -237,11 +237,11 @@ fn the_p99_after_recovery_is_within_its_bound_on_small_disks() {
     check_streams_of(9331, 137..187);
 }
 
-/// Known bug H74. One of the streams from 1260 on misses, so this begins with that.
+/// Known bug H74. About one stream in ten misses.
 #[test]
-#[should_panic(expected = "p99 after recovery")]
-fn the_same_holds_with_every_stream() {
-    check_streams_of(9331, 2689..5000);
+#[should_panic(expected = "share failed")]
+fn most_queries_are_answered_while_a_node_is_slow_and_a_small_disk_shrinks() {
+    check_streams_of(6147, 0..200);
 }
 
 /// Shows a limit. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.
