@@ -37,7 +37,7 @@ Clocks were not tried, since [H24](bugs/H24-older-state-and-slow-clock.md) came 
 
 - **It wanted no trace of the stamp in the registry,** and a table without one to follow any rename. Six stories in `twins.rs` then gave a table another's index, such as a copy that had given its original's up. So the registry still says whether a stamp is *expected*, as part of the consent. That never allows a commit, and counts only against a table under another name.
   A restore across a choice about commits, followed by a rename, thus needs `bind`.
-- **A name that counts at any address** broke two promises of the identity checker within six events, each by an index of a second catalog. It now counts only if all the registry's indexes share an address. One exception is left, which tables without commits always had: after the loss of the registry, a clone's `create` also serves a production table that has lost its stamp.
+- **A name that counts at any address** broke two promises of the identity checker within six events, each by an index of a second catalog. It now counts only if all the registry's indexes share an address. One exception is left, which tables without commits always had: where the registry has no index of production, a clone's `create` in the same folder also serves production's table if that has no stamp. Such a table reads exactly like one that was restored to before its stamp.
 - **It gave each subject an id at the upgrade.** A command on a restored backup of format 7 would then have cut off all that running indexers knew. The upgrade gives none, and such values go by the revision at which they were upgraded.
 - **Folders lie in each other.** A decision therefore takes in those on the folders within it, and a copy accepts nothing that overlaps a withdrawal of which it has not heard. `--remove` of a folder that is not listed fails, but is recorded.
 - **A release is news only to a registry that has a note of the name.** Otherwise one indexer's memory would bring back what another has just pruned, for ever.
@@ -45,7 +45,8 @@ Clocks were not tried, since [H24](bugs/H24-older-state-and-slow-clock.md) came 
 ## What cannot be known
 
 - A restore while no process runs leaves every byte as if the lost commands had never run, unless a record tells. The manual says to repeat them.
-- Nothing orders two lines of decisions, as when a backup from before an earlier loss is restored, or one that is over 64 decisions behind on a subject. The registry wins.
+  It first said to repeat them all. A model tester then changed a name's words in two ways: by a first `keep` of a tag that had moved since, and by a release that had already been written back. So only what is lost is repeated, and only a name's last `keep`.
+- Nothing orders two lines of decisions, as when a backup from before an earlier loss is restored, or one that is over 64 decisions behind on a subject. The registry wins. Commands that change nothing count too, since a counter in their place would be a revision again.
 - A dropped index is forgotten, so a restore undoes a drop.
 - Restoring both the catalog and `_lakepin` undoes an `off`.
 

@@ -6,7 +6,9 @@
 
 **Cause.** Only the upgrade of an index looked for old indexers, and only on that index.
 
-**Fix.** The one function that writes a registry refuses to raise its format while an old planner works on any of its indexes. `create` also waits for one that is about to take a free lease.
+**Fix.** `create` and the upgrade, which alone bring a new format into a registry, refuse while an old planner works on any of its indexes. `create` also waits for one that is about to take a free lease.
+
+The check first lay in the function that writes a registry. A model tester then restored a backup with an old lease in it. That stopped the new indexer as it wrote back what it knew, and so [S610](S610-restore-accepts-a-folder-again.md) returned.
 
 **Cost.** Such a `create` waits for up to 12 s, until the other indexes are upgraded.
 

@@ -32,6 +32,8 @@ def test_another_tables_index_is_neither_purged_nor_taken(own_service, claim, pl
     stop(service.indexers[0])
     uuid, stamp = table.metadata.table_uuid, table.refresh().properties["lakepin.index"]
     version, record = json.loads(table.properties["lakepin.record"])
+    record["revision"] += 100
+    record["decisions"]["first_revision"] += 100
     record["decisions"] |= {it: [*record["decisions"].get(it, []), 1] for it in SUBJECTS}
     record["notes"]["homes"] = [HOME]
     CLAIMS[claim](record)

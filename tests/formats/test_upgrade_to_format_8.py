@@ -78,8 +78,10 @@ def test_a_backup_of_format_7_undoes_nothing_that_an_indexer_knows(lake):
     lake.lakepin("index", "commits", TABLE, "off")
     lake.lakepin("index", "folders", TABLE, "--remove=s3://lake/imports")
     commit(service, table, 2)
+    # The backup has the lease of the old indexer, which the restore dates anew.
+    (work := index_folder(lake, table) / "work/7").mkdir(exist_ok=True)
+    (work / "planner").write_bytes(b"a lease")
     restore()
-    commit(service, table)
     eventually(lambda: formats(lake, table) == [8, 8, 8])
     assert not imports(lake) and registration(lake, table)["binding"]["commits"] == "off"
 

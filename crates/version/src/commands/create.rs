@@ -77,6 +77,7 @@ pub async fn create_with(
     prepare(catalog, &table, &mut new).await?;
     let file = RegistryFile::beside(&table, &new.location);
     upgrade::store(catalog, &table, &file, Occasion::Create).await?;
+    // Earlier releases will refuse the whole registry, with the index of a copy's original.
     outwait_on(file.storage(), &file.read().await?).await?;
     if !new.binding.expects_a_stamp {
         new.binding.earlier_names.extend(earlier_names(catalog, &table).await?);

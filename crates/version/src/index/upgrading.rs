@@ -45,7 +45,7 @@ impl Index {
 
     async fn upgrade(&self, catalog: &Catalog) -> Result<()> {
         let id = self.registration.id;
-        // The second step would fail on this, and no indexer of either release could then go on.
+        // Earlier releases will refuse the whole registry, with the indexes of the table's copies.
         require_none_on(self.source.file.storage(), &self.source.registry).await?;
         if self.awaits_migration() {
             upgrade::store(catalog, &self.table, &self.source.file, Occasion::Change(id)).await?;
@@ -65,6 +65,7 @@ impl Index {
             }
             Ok(())
         };
+        require_none_on(index.source.file.storage(), &index.source.registry).await?;
         index.write_registry(catalog, change).await.map(drop)
     }
 }

@@ -7,7 +7,6 @@ use uuid::Uuid;
 
 use crate::error::{Result, contended};
 use crate::metadata::locations::{is_same_place, parent_of};
-use crate::storage::old_indexers::require_none_on;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::stored::encoding::{decode, encode};
 use crate::stored::registry::{Life, Registration, Registry};
@@ -141,10 +140,6 @@ impl RegistryFile {
         revision: Option<&Revision>,
     ) -> Result<bool> {
         let whole = next.with_strangers();
-        if whole.format() > found.with_strangers().format() {
-            // Earlier releases refuse the whole file then, with the indexes of the table's copies.
-            require_none_on(&self.storage, found).await?;
-        }
         if self
             .storage
             .replace(&self.location, encode(whole.format(), &whole), revision)

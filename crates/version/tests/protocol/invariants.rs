@@ -41,6 +41,8 @@ struct Known {
     needed: HashSet<Path>,
     needed_until: HashMap<Path, Instant>,
     claims: Claims,
+    /// Whether the table has ever borne a stamp since it got this index.
+    was_stamped: bool,
 }
 
 pub type Verdict<T = ()> = std::result::Result<T, String>;
@@ -140,6 +142,7 @@ impl Invariants {
             needed,
             needed_until: HashMap::new(),
             claims: Claims::default(),
+            was_stamped: table.metadata.properties().contains_key("lakepin.index"),
         };
         let before = before.filter(|before| before.registration.location == store.location());
         let is_new =
@@ -177,7 +180,7 @@ impl Invariants {
         let has_lost = before.as_ref().is_some_and(|before| before.versioned.iter().any(is_lost));
         let published =
             state.current.filter(|_| before.is_some_and(|it| it.state.current != state.current));
-        let (stored, tagged, unbound, needed_until, claims) = Default::default();
+        let (stored, tagged, unbound, needed_until, claims, was_stamped) = Default::default();
         self.index = Some(Known {
             registration,
             state,
@@ -188,6 +191,7 @@ impl Invariants {
             needed,
             needed_until,
             claims,
+            was_stamped,
         });
         if let Some(entry) = published {
             let objects = self.objects_of(&store, entry.root)?.to_vec();
@@ -235,7 +239,8 @@ impl Invariants {
                 "the current version went back",
             )?;
         }
-        if !table.metadata.properties().contains_key("lakepin.index") {
+        after.was_stamped |= before.was_stamped;
+        if !after.was_stamped {
             // No command that gives the consent has succeeded yet, so no tag is owed.
             (after.claims, lake.untagged_at) = (Claims::forgiven(), lake.commits + 1);
         } else if matches!(lake.manner, Manner::Willing | Manner::Crowded) {

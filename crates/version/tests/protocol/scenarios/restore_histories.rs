@@ -61,6 +61,8 @@ struct History {
     /// Those whose last decision the table records.
     recorded: BTreeSet<Subject>,
     is_off: bool,
+    /// Whether the registry has gone back since the indexer's last turn.
+    has_gone_back: bool,
     checked: usize,
 }
 
@@ -87,6 +89,7 @@ impl History {
             known,
             recorded,
             is_off: !has_commits,
+            has_gone_back: false,
             checked: 0,
         };
         for event in [IndexersTurn, NodesTurn, BackUp, BackUpCatalog] {
@@ -174,7 +177,9 @@ impl History {
             self.fresh.insert(subject);
             let is_recorded =
                 matches!((subject, value), (Words, _) | (Folder, false)) && has_committed;
-            self.recorded.extend(is_recorded.then_some(subject));
+            // Nothing orders this and what an indexer remembers from before, if the registry goes back again.
+            let may_fork = self.has_gone_back && self.indexer.is_some();
+            self.recorded.extend((is_recorded && !may_fork).then_some(subject));
         }
         require(
             !(has_committed && self.is_off) || subject == Consent,
@@ -230,7 +235,14 @@ impl History {
         if self.indexer.is_none() {
             return Ok(());
         }
-        let index = self.index("").await.ok_or("an indexer works on an index that nobody finds")?;
+        self.has_gone_back = false;
+        let Some(index) = self.index("").await else {
+            // One that is not bound may have known only the record.
+            return require(
+                !self.indexers_address.is_empty() && self.known.is_empty(),
+                "the index is lost",
+            );
+        };
         let served = index.state.current.map(|it| it.definition);
         require(served == Some(index.latest().id), "another definition than the latest serves")?;
         self.check(Some(&index), self.known.clone(), "a restore undoes what the indexer knew")?;
@@ -270,6 +282,7 @@ impl History {
             BackUp => (self.backup, self.is_abandoned) = (Backup::of(&self.world), false),
             Restore => {
                 self.backup.restore(&self.world);
+                self.has_gone_back = true;
                 self.fresh.clear();
                 if self.is_abandoned {
                     self.known.clear();
@@ -279,7 +292,7 @@ impl History {
             Lose => {
                 Backup::default().restore(&self.world);
                 self.fresh.clear();
-                self.is_abandoned = true;
+                (self.is_abandoned, self.has_gone_back) = (true, true);
             }
             BackUpCatalog => self.catalog_backup = self.world.lake.lock().clone(),
             RestoreCatalog => {

@@ -204,3 +204,20 @@ async fn entries_that_name_another_folder_block_no_command_and_stay_as_they_are(
     let stored: Registry = serde_json::from_slice(&stored).unwrap();
     assert!(registration.id != old && stored.get(old).unwrap().binding.has_name(&name()));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B721")]
+async fn a_release_outlasts_a_backup_without_the_name_and_then_one_with_it() {
+    let mut scene = Scene::without_commits().await;
+    let head = scene.publish_append().await;
+    let older = Backup::of(&scene.world);
+    scene.keep_plain("paper", head).await;
+    let newer = Backup::of(&scene.world);
+    release(&scene.planner.catalog, &scene.load().0, "paper").await.unwrap();
+    for backup in [older, newer] {
+        scene.idle(1).await;
+        backup.restore(&scene.world);
+    }
+    scene.idle(1).await;
+    assert_eq!(scene.ask(Ref("paper".into())), Err(UnknownDefinition), "B721");
+}

@@ -1,0 +1,11 @@
+# B721: two restores in a row undo a release (open)
+
+**Found by** a model tester of [the decisions](../decisions.md), on real processes.
+
+**How it showed.** A name was kept and released beside a running indexer. A backup from before the `keep` was restored, and then one from before the release. The name was served again, with the definition that it had had.
+
+**Cause.** A release is no news to a registry without a note of the name, so that planners can prune old notes. The indexer therefore forgot it at the first restore.
+
+**A fix that is left to try.** Memory could hold such a release without writing it back. It would need a bound of its own.
+
+**Test.** `a_release_outlasts_a_backup_without_the_name_and_then_one_with_it` in `restores.rs` is expected to fail.
