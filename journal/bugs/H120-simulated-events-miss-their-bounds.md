@@ -1,4 +1,4 @@
-# H120: with more seeds, some simulated events miss their bounds (partly open)
+# H120: with more seeds, some simulated events miss their bounds
 
 **Found by** a model that ran the serving simulation's events with eight seeds, after an audit had noted that the tests run one. It has not been tried on real processes.
 
@@ -34,9 +34,10 @@ A node that has been cut off empties its line faster. At half of the peak, that 
 Two of 32 schedules had one slow second. A commit came within half a second of the stop of twelve nodes, and the two nodes that had copied its segment were no longer on the route.
 A version's placement learned its former owners from the served version's, which lacks the new segment. It now learns them from its own earlier placement, and 88 of 88 schedules pass.
 
-## What is left
+## The overload, which is fixed
 
-- **An overload.** In the two worst of 24 schedules, one and two of 72 segments were copied because queries had missed them on a further node. Before these fixes, the worst copied about one more. `an_overload_copies_nothing_with_every_seed` is expected to fail.
+In the two worst of 24 schedules, one and two of 72 segments were copied because queries had missed them on a further node. Swamped owners had passed for lost.
+[Now](../one-copy-a-zone.md) no other node is called while one with a copy lives, and a silence must be long beside the queues. `an_overload_copies_nothing_with_every_seed` allows no copy and no cold read in 44 schedules.
 
 **Tests.** `such_a_restart_is_over_in_time_with_every_seed` in `crates/serving/tests/simulation/events.rs` failed before. So did `the_nodes_are_doubled_and_halved_without_one_with_every_seed`.
 `a_nodes_backlog_narrows_its_window_only_if_its_calls_meet_queues_too` is in `crates/serving/src/admission/tests.rs`.

@@ -6,3 +6,5 @@ In one run of three, on a disturbed machine, 6% of the queries failed after the 
 **Cause.** It is not traced. The figure includes the copying of up to a gigabyte for each node, on the cores that serve the queries. In the last two events, the new nodes also shared the old ones' cores.
 
 **Tests.** It has none. `bench/events.py --event killed replaced doubled` shows it.
+
+Since [one copy in each zone](../one-copy-a-zone.md), no query is sent to a joining node before that has told of its copy. A returning zone still raised the CPU time of a query by 40 to 85%, while it copied 45 MB a second.

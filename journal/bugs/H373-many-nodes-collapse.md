@@ -10,3 +10,13 @@ Nodes logged that their access to the store failed, and that they could not warm
 **Threads** grow with the collapse, in several pools at once. The most that were seen in the fullest node of a phase were 28 of the runtime, 17 for chores, 16 that read the cache, 10 for heavy queries and 46 of the kernel's io_uring workers. Each node had `--threads 1`, and could use a third of the cores.
 
 **Tests.** It has none. The benchmark shows it on 250 nodes.
+
+## Three loops are gone, and one is left
+
+A model traced it on 100 nodes to stray calls and waits that started replicas, to hedges on cold nodes, and to homes without room. The rules of [one copy in each zone](../one-copy-a-zone.md) end those.
+A sudden start now recovers within 10 s. While their shared cores have a quarter to spare, the nodes bear the loss of a tenth. **Once the cores are full, they still collapse.**
+
+They then decline about 30 calls a query, while reads of the index hardly rise. So those are probably calls for rows, which was not shown. If no owner has a file's page map yet, `Chooser::possible_holder` tries every node of the route before it insists on an owner, and does so again a second later.
+The next step is to count declines by their kind, and to try no stand-in while an owner lives. Treating a node that is only behind on a version as a holder did not help.
+
+**Tests.** `a_node_that_has_declined_is_called_again_only_when_it_has_told_of_its_copy` and `calls_that_a_node_answers_keep_its_replica_and_start_none`. The open part has none.

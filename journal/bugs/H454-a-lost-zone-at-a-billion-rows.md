@@ -19,3 +19,10 @@ A process's waits for a core now count too. From the 30th second of the third ru
 **A likely fix** weighs a cold call and a deputy by the part's bytes, and sends all that a round's deputies decline in one call. The simulation needs large segments to judge it.
 
 **Test.** `threads_that_wait_for_cores_count_for_more_cores_than_there_are` covers the fixed cause. The rest has none.
+
+## The loop is gone, and the target is not met
+
+A model showed this on one machine, and refuted the deputies as a cause. The fix is [one copy in each zone](../one-copy-a-zone.md), and no cold call while a node with a copy lives. On 24 nodes, 0.3 to 4% then failed, with a p99 of over 2 s.
+It has not run on a billion rows. With two copies, a slow last owner still limits the cluster.
+
+**Tests.** `lost_zone.rs` in the simulation, whose schedules collapse on the old policies. `however_slow_the_last_owner_is_no_other_node_is_called` in the router's tests, and `test_each_zone_holds_a_copy_so_nothing_is_copied_or_read_cold_when_two_are_lost`.

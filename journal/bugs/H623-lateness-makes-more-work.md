@@ -19,4 +19,10 @@ Its twin was the stage `addresses`. When that was late, a query forgot every seg
 
 **How it showed.** In an overload, the median query made 197 calls in place of 4.
 
-It is open.
+**Cause.** At half time, a partial round repeated each open call once for each segment, to find the one that had stalled. It did the same after a refusal.
+
+**Fix.** It splits a call only after a failure that one item may have caused, or if the node tells of a stalled read of the store.
+
+**Cost.** A segment that is only slow to compute is skipped together with the others of its call.
+
+**Test.** `a_partial_round_splits_no_call_that_is_only_late_or_refused` in `crates/serving/src/routing/tests.rs`.

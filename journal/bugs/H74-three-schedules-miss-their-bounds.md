@@ -70,3 +70,8 @@ It was later brought back as one that must pass, and failed: of the streams 1,26
 
 That change gave each seed other streams again. A search of 13 CPU minutes, or some 3,000 streams, then found none in which seed 9331 misses. Nothing was aimed at its cause, so it may still miss more rarely.
 `the_same_holds_with_every_stream` could so no longer be expected to fail. In its place `most_queries_are_answered_while_a_node_is_slow_and_a_small_disk_shrinks` is, whose seed 6147 missed in 12 of 100 streams before the change. Fifty streams of 9331 must still pass.
+
+## After the rewrite of routing
+
+With the rules of [one copy in each zone](../one-copy-a-zone.md), the clusters of seeds 9052 and 2708 passed 200 streams each, and their tests must now pass. That of 9331 still misses with some streams.
+No third node reads the store for living owners any more. So where both owners of a segment are ten times slower, two thirds of the queries are again refused, unless there is a third copy. Only the first 100 schedules were run.

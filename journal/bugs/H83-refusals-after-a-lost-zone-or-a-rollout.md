@@ -71,3 +71,7 @@ Before these fixes, two real survivors at three quarters of their cores also ref
 `refusals_end_within_5_s_of_the_loss_of_an_owner` allowed 12 s before, and its schedules took 10 or 11 s without the fix. `the_loss_of_an_owner_fails_no_query` is expected to fail.
 
 A model that checked this entry does not accept the rest as a limit. The work that is left over could wait in line, and the pace of a copy is a choice. So it stays a known issue.
+
+## With three copies
+
+With [one copy in each zone](../one-copy-a-zone.md), the loss of an owner fails no simulated query. The deputies are gone, so with two copies the refusals last until the replacement has its copy: up to 14 s, where they took 4. That part stays open.
