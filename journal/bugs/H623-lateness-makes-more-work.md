@@ -23,6 +23,9 @@ Its twin was the stage `addresses`. When that was late, a query forgot every seg
 
 **Fix.** It splits a call only after a failure that one item may have caused, or if the node tells of a stalled read of the store.
 
+**This half is still open.** In one run of the tester's script on a busy machine, the median query made 5 calls, but the worst made 521. Only 297 answers were whole and 1,336 partial, against 1,328 whole ones without `allow_partial`.
+That was not traced. By reading, a deadline of 400 ms lets `Inquiry::newly_stalled` take a read of some 40 ms for a stall, and a partial stage also gives up after half of the time.
+
 **Cost.** A segment that is only slow to compute is skipped together with the others of its call.
 
 **Test.** `a_partial_round_splits_no_call_that_is_only_late_or_refused` in `crates/serving/src/routing/tests.rs`.
