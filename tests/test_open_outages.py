@@ -11,7 +11,6 @@ from harness import Lake, Refused, Service, eventually, known_bug
 from harness.job import behind_rest
 from harness.lake import s3_settings
 from pyiceberg.exceptions import ForbiddenError
-from test_metrics import metrics
 
 JOIN = {"ep": {"table": "db.episodes", "on": ["id"]}}
 
@@ -204,20 +203,6 @@ def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):
         lake.store("faults", [{"fault": "forbidden", "client": "first"}])
         with known_bug("H761", "Refused"):
             service.search(table, filter="id = 1999", select=["picture"], deadline_ms=5000)
-
-
-def test_a_survivor_answers_when_all_owners_are_dead(lake):
-    service = Service(lake, nodes=12, memory="32MiB", disk="32MiB", LAKEPIN_THREADS="1")
-    table = lake.create_table("db.frames", rows(range(4000)))
-    service.index(table, "--filter=id", "--max-segment-rows=100")
-    eventually(lambda: metrics(service)["lakepin_cluster_members"] == 12)
-    eventually(lambda: service.search(table, 0, filter="id % 2 = 0", count=True)["count"] == 2000)
-    for node in range(1, 12):
-        service.nodes[node].kill()
-    for node in range(1, 12):
-        service.nodes[node].wait()
-    with known_bug("H763", "node_unavailable"):
-        assert service.search(table, 0, filter="id % 3 = 0", count=True)["count"] == 1334
 
 
 def test_a_killed_node_keeps_its_disk(lake):

@@ -312,6 +312,8 @@ def test_a_field_that_a_list_has_gained_was_no_null_list(lake, service):
     lake.lakepin("index", "alter", "since.gained", "--add-filter=seen.grade", "--wait")
     service.catch_up(table)
     ungraded = "NOT list_contains(seen.grade, 1)"
+    for node in service.nodes:
+        eventually(lambda node=node: "seen.grade" in str(service.status(table, node)["index"]))
     assert ids_of(service.search(table, filter=ungraded)) == [1]
     with pytest.raises(Refused, match="since.snapshot: the index of that snapshot lacks"):
         service.search(table, filter=ungraded, since=since(first))

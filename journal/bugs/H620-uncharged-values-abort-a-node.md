@@ -19,3 +19,9 @@ Trying each kind of request on all rows showed twins, which are fixed too:
 **Cost.** See [the design](../charging-memory.md#cost).
 
 **Tests.** `tests/test_long_values.py` sends each kind of request to a node under the limit, for a few rows and for all. `filter/few_rows_tests.rs` compares the new paths with a scan and counts the bytes that they keep, and `admission/working.rs` tests the charges.
+
+## What is still open
+
+A model tester who checked the fix aborted a coordinator on ten nodes, each under the documented limit. One query counted the distinct values of long texts.
+Each leaf stays within its own share, and replies with up to 512 MiB. The coordinator allocates each reply whole at its first frame, in `cluster/src/calls/wire.rs`, and charges it only once it has arrived.
+So the memory without a charge is the number of nodes times the size of a reply. A reply must be charged before it is allocated. No test shows this yet.

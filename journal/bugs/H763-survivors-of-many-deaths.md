@@ -2,8 +2,10 @@
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** After most nodes are killed at once, the rest fail queries for about ten seconds.
+**How it showed.** After most nodes were killed at once, the rest failed queries for about ten seconds.
 
 **Cause.** A route has a few nodes only. If all are dead, the query fails until gossip removes them, although the coordinator could read the store. 14 of 16 nodes were killed.
 
-It is open. `test_a_survivor_answers_when_all_owners_are_dead` in `tests/test_open_outages.py` is expected to fail.
+**Fix.** It went with [the new routing](../one-copy-a-zone.md). The tester's script then had no failure in 160 queries.
+
+**Test.** `tests/test_survivors.py`.

@@ -73,6 +73,9 @@ Up to release 0.5.0, lakepin committed by default and inferred which engines wer
 - [B280](B280-a-released-tag-is-still-searched.md): After `off`, a released tag that lakepin had set was still searched
 - [B281](B281-a-missing-choice-passes-for-lag.md): A missing choice about commits passed for a lagging index
 - [B302](B302-an-expiry-restarts-the-pipeline.md): With commits, an expiry during a publication restarted the pipeline
+- [L612](L612-restore-brings-a-consent-back.md): Restore brings a consent back
+- [L615](L615-consent-survives-an-unsafe-library.md): Consent survives an unsafe library
+- [H782](H782-tagging-loses-to-a-quick-writer.md): Tagging loses to a quick writer on a slow store (**open**)
 
 ## Which index a table has
 
@@ -132,6 +135,15 @@ Before release 0.5.0, lakepin told copies apart by their traces. [The registry](
 - [B86](B86-versions-of-a-dropped-index.md): A new index took a dropped one's versions
 - [B160](B160-a-clone-waits-for-an-older-planner.md): A clone gets no index beside an older indexer
 - [B163](B163-a-copy-on-glue-has-no-safe-remedy.md): A copy on Glue was offered only a risky way to an index
+- [L608](L608-restore-undoes-a-command.md): Restore undoes a command
+- [W609](W609-nodes-ignore-commands-after-a-restore.md): Nodes ignore commands after a restore
+- [H630](H630-a-clone-starves-production.md): A clone starves production
+- [H631](H631-commits-off-gives-404.md): Commits off gives 404
+- [H633](H633-a-backup-in-another-folder.md): A backup in another folder
+- [H760](H760-a-closed-table-under-the-old-name.md): A closed table under its old name stops a renamed one (**open**)
+- [B720](B720-a-clones-index-serves-production.md): A clone's index can serve production's table (**open**)
+- [B762](B762-a-closed-table-hides-orphans.md): A closed table hides the orphans of others (**open**)
+- [B764](B764-a-swap-gives-a-final-403.md): A swap of two names gives a final 403 (**open**)
 
 ## Kept snapshots and their definitions
 
@@ -189,6 +201,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B190](B190-a-refused-release-removes-the-tag.md): A refused release had removed the tag
 - [B227](B227-search-keeps-a-lost-name-and-fails.md): `search --keep` set a lost name's tag and then failed
 - [B440](B440-a-released-name-blocks-the-drop.md): A released name still blocked `index drop`
+- [W611](W611-restore-changes-a-kept-name.md): Restore changes a kept name
+- [B721](B721-two-restores-undo-a-release.md): Two restores in a row undo a release (**open**)
 
 ## Schemas and alters
 
@@ -266,6 +280,10 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B206](B206-a-roll-forward-is-not-noticed.md): A node did not notice that a rollback was undone
 - [B212](B212-a-replace-counts-as-a-rollback.md): A replace counted as a rollback
 - [B218](B218-at-least-after-other-absences.md): `at_least` still failed after some long absences of the indexers
+- [H626](H626-every-node-reads-the-metadata.md): Every node read each new metadata file, and still parses it (partly open) (**open**)
+- [H636](H636-a-joined-tables-expiry.md): A joined tables expiry (**open**)
+- [H637](H637-skipped-snapshots-are-slow.md): Skipped snapshots are slow (**open**)
+- [B655](B655-a-woken-planner-puts-a-copy-back.md): A woken planner puts a copy back
 
 ## Recall
 
@@ -308,6 +326,10 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W501](W501-a-cap-ended-the-search-for-clips.md): A cap ended the search for clips, at a recall of 0.5
 - [W550](W550-clips-stop-while-their-lists-still-give.md): Clips by example had a recall of 0.90 under a filter
 - [W580](W580-faint-glimpses-of-the-querys-scene.md): Recall was 0.92 among other stations, where the closer look is dear
+- [W600](W600-clips-by-example-stop-early.md): Clips by example stopped early
+- [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred (**open**)
+- [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene (**open**)
+- [H730](H730-clips-by-example-are-slow.md): Clips by example are slow (**open**)
 
 ## Queries
 
@@ -359,6 +381,19 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B402](B402-since-denied-an-ancestor.md): `since` said that an ancestor was none
 - [B502](B502-following-main-of-a-busy-table.md): `--since main --follow` could not start on a busy table
 - [B403](B403-one-querys-snapshot-failed-a-batch.md): One query's second snapshot could fail a whole batch
+- [W602](W602-followers-and-now.md): A follower never gave rows that came to match through `now()`
+- [W603](W603-since-counts-its-example.md): `since` counted the example as an earlier match
+- [W605](W605-edges-on-doubles.md): Windows lost an edge frame on computed times
+- [W780](W780-since-and-a-changed-example.md): `since` searched the earlier snapshot with the example's present vector
+- [H620](H620-uncharged-values-abort-a-node.md): Uncharged values abort a node (**open**)
+- [H625](H625-work-past-the-deadline.md): Work and waits went on past the deadline
+- [H635](H635-since-compares-the-whole-table.md): After an alter or a large merge, `since` compared the whole table
+- [B652](B652-aggregates-over-joins-are-refused.md): Aggregates over joins are refused
+- [B653](B653-untrue-causes.md): Untrue causes (**open**)
+- [B657](B657-every-node-checks-a-joins-keys.md): Every node checks a joins keys (**open**)
+- [B750](B750-a-sound-file-was-called-corrupt.md): A sound file was called corrupt
+- [B766](B766-errors-without-a-stage-or-position.md): Errors that name no stage or position (**open**)
+- [H783](H783-repeated-aggregates-of-joins.md): Repeated aggregates of joined columns are slow (**open**)
 
 ## Repeats
 
@@ -384,6 +419,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B89](B89-a-repeat-forgets-a-kept-name.md): A repeat does not use the kept name of a subquery's table
 - [B100](B100-a-repeat-waits-for-the-catalog.md): A repeat of a kept query waits for the catalog
 - [B282](B282-a-node-that-is-behind-refuses-a-repeat.md): A node that is behind refuses a repeat
+- [W606](W606-repeats-with-flags.md): A repeat with flags gave other rows
+- [B650](B650-repeats-of-clips-by-example.md): Exported clips by example could not be repeated after a merge
 
 ## Indexing and clean-up
 
@@ -419,6 +456,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B178](B178-a-needless-read-holds-up-a-first-indexing.md): A needless read holds up a first indexing
 - [B191](B191-a-presumed-state-is-recorded.md): A presumed state was recorded, and voided the real one
 - [B210](B210-repairs-of-older-snapshots-paused-for-a-minute.md): Repairs of older snapshots paused for a minute
+- [H634](H634-a-repair-walks-the-history.md): A repair walks the history (**open**)
+- [H769](H769-a-long-build-starts-again.md): A long build starts again at each expired file (**open**)
 
 ## Serving under load and faults
 
@@ -446,7 +485,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H82](H82-refusals-while-the-second-owner-idles.md): Queries were refused while the second owner idled
 - [H83](H83-refusals-after-a-lost-zone-or-a-rollout.md): Refusals after a lost zone or a rollout (**open**)
 - [H84](H84-readiness-and-unreadable-tables.md): One unreadable table kept nodes unready, and a failed mount made one ready
-- [H120](H120-simulated-events-miss-their-bounds.md): With more seeds, some simulated events miss their bounds (**open**)
+- [H120](H120-simulated-events-miss-their-bounds.md): With more seeds, some simulated events miss their bounds
 - [H121](H121-an-owner-that-coordinates-all-queries.md): An owner that coordinates all queries refused some while the other had time
 - [H130](H130-one-extreme-under-many-names.md): One extreme under many names aborts a node
 - [H131](H131-a-mine-waits-behind-another-clients.md): A small `mine` waits behind another client's large ones
@@ -455,7 +494,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H136](H136-nested-subqueries-aborted-a-node.md): Nested subqueries aborted a node
 - [H145](H145-other-programs-starve-heavy-queries.md): Other programs starve heavy queries (**open**)
 - [H150](H150-one-coordinator-swamps-the-owners-in-turn.md): One coordinator refuses some queries while both owners have time
-- [H167](H167-a-compaction-fills-the-cores.md): A compaction fills the cores at the user's rates (**open**)
+- [H167](H167-a-compaction-fills-the-cores.md): A compaction fills the cores at the user's rates
 - [H168](H168-a-lost-zone-fails-queries.md): A lost zone fails queries at half of the peak (**open**)
 - [H370](H370-slow-refusals.md): An overload's refusals come late, and some answers too (**open**)
 - [H371](H371-empty-nodes-slow-queries.md): Nodes that start empty slow the cluster's queries (**open**)
@@ -466,7 +505,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H452](H452-one-freak-cell-costs-seconds.md): One freak cell sent a query through a billion rows
 - [H453](H453-growth-moves-a-tenth-of-the-index.md): Growth moves a tenth of the index at once
 - [H454](H454-a-lost-zone-at-a-billion-rows.md): A lost zone collapses the service at a billion rows (**open**)
-- [H456](H456-short-vectors-on-billions-of-rows.md): On billions of short vectors, some queries go through the whole table (**open**)
+- [H456](H456-short-vectors-on-billions-of-rows.md): On billions of short vectors, some queries go through the whole table
 - [H540](H540-a-change-of-members-moves-more-of-a-grown-table.md): A change of members moves more of a table that has grown (**open**)
 - [B8](B8-dead-planner-and-unready-nodes.md): All nodes were unready after an outage of the store, and a wanted version waited for a dead planner
 - [B25](B25-idle-table-kept-the-disk.md): An idle table kept the disk from one in use
@@ -477,6 +516,16 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B102](B102-a-panic-while-stopping.md): A stopping node could log a panic
 - [B195](B195-the-greedy-client-is-not-named.md): `lakepin queries` does not name the greedy client
 - [H401](H401-a-lost-node-that-leaves.md): Placement panicked when a lost node was heard of again while it left
+- [H621](H621-bursts-on-a-billion-rows.md): Bursts on a billion rows (**open**)
+- [H622](H622-cheap-queries-stop-refusals.md): Cheap look-ups switched off the refusals
+- [H623](H623-lateness-makes-more-work.md): Lateness made more work (**open**)
+- [H624](H624-long-searches-shut-the-lane.md): A few long searches shut the heavy lane, and a light query waited for a bulk one
+- [H627](H627-growth-moves-old-segments.md): Growth moves old segments (**open**)
+- [H628](H628-cold-queries-miss-the-target.md): Cold queries miss the target (**open**)
+- [H763](H763-survivors-of-many-deaths.md): Survivors fail queries after most nodes are killed
+- [B654](B654-a-node-without-peers-stays-ready.md): A node without peers stays ready (**open**)
+- [B656](B656-two-clients-one-series.md): Two clients one series
+- [B765](B765-a-killed-node-comes-back-cold.md): A killed node comes back with a cold disk (**open**)
 
 ## Catalogs and stores
 
@@ -509,6 +558,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B78](B78-two-first-writers-on-postgres.md): Two first writers on an empty PostgreSQL catalog failed
 - [B80](B80-a-pinned-authority-is-refused.md): A pinned server certificate with `CA:TRUE` was refused
 - [B158](B158-certificates-that-libpq-takes.md): `sslmode=require` refused certificates that libpq takes
+- [H761](H761-a-quiet-node-has-expired-keys.md): A quiet node has only expired keys when the catalog fails (**open**)
+- [B767](B767-vended-keys-capture-a-longer-name.md): Vended keys capture a folder with a longer name (**open**)
 
 ## Access and secrets
 
@@ -552,6 +603,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B22](B22-hang-up-leaves-no-access-line.md): A request whose client hung up left no access line
 - [B72](B72-a-hangup-leaves-secrets.md): SIGHUP left the cluster's file of secrets
 - [B189](B189-tokens-without-a-key-id-failed-after-a-rotation.md): Tokens without `kid` were refused after a rotation
+- [S610](S610-restore-accepts-a-folder-again.md): Restore accepts a folder again
+- [S614](S614-output-ignores-the-catalogs-store.md): `--output` ignored the catalog's store
 
 ## The command line and the Python client
 
@@ -622,6 +675,13 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B229](B229-clients-could-not-name-themselves.md): Neither client could name itself
 - [B230](B230-misleading-messages.md): Messages that misled
 - [B261](B261-csv-changed-text.md): CSV could not give text as it is
+- [W604](W604-a-tag-read-as-a-time.md): A tag that was named after a day was read as a time
+- [W751](W751-a-batch-wrote-hits-for-groups.md): A batch wrote hits in place of its groups
+- [B651](B651-followers-end.md): Followers ended, or could not start (**open**)
+- [B754](B754-a-follower-encoded-its-prompt-again.md): A follower encoded its prompt every second
+- [B755](B755-a-variant-was-saved-as-a-struct.md): `to_iceberg` saved a variant as a struct
+- [B756](B756-batch-key-refused-a-quoted-name.md): `--batch-key` refused a quoted name
+- [B768](B768-verify-and-two-lengths.md): `verify` failed on a column with vectors of two lengths
 
 ## The web page
 
@@ -636,8 +696,12 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B75](B75-the-form-and-a-tags-columns.md): The page's form offered today's columns for a tag
 - [B85](B85-clicks-that-missed.md): Clicks on the web page that missed, and missing hints
 - [B131](B131-the-web-page-can-search-a.md): Seven faults of the web page
-- [B220](B220-the-pages-csv-held-base64.md): The web page's CSV held binary values in Base64 (**open**)
+- [B220](B220-the-pages-csv-held-base64.md): The web page's CSV held binary values in Base64
 - [B232](B232-the-web-page-hid-its-errors.md): The web page hid an error, or gave no hint
+- [W607](W607-the-pages-csv.md): The web page's CSV differed from the command's
+- [B660](B660-controls-of-the-page.md): Controls of the web page could not work, and its errors marked the wrong box
+- [B752](B752-a-video-opened-at-another-time.md): The web page opened a video at another time
+- [B753](B753-signing-in-had-dead-ends.md): Signing in on the web page had two dead ends
 
 ## Recipes
 
@@ -657,6 +721,7 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [L83](L83-bounds-without-nan-made-spark-delete-rows.md): After a recipe or `to_iceberg`, Spark's `DELETE` removed rows with NaN
 - [W18](W18-recipes-miss-duplicates.md): The recipes missed duplicates, and chose another default column
 - [W46](W46-new-model-metric.md): The recipe for a new model changed the metric
+- [L616](L616-recipe-deletes-a-last-copy.md): The recipe for duplicates deleted a last copy beside another job
 
 ## Upgrades
 
@@ -686,6 +751,8 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [B162](B162-an-upgrade-refuses-a-tag.md): An upgrade refused a tag that was served before
 - [B179](B179-an-alter-during-the-upgrade-works-twice.md): An alter during the upgrade does its work twice
 - [B520](B520-a-waiting-choice-is-denied.md): `bind` and `doctor` denied a choice that waited for the upgrade
+- [W613](W613-upgrade-does-not-keep-a-tag.md): Upgrade does not keep a tag
+- [H632](H632-create-on-a-copy-stops-the-original.md): Create on a copy stops the original
 
 ## The docs and the tests
 
@@ -700,3 +767,5 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [B231](B231-an-expected-failure-accepts-any-failure.md): An expected failure accepts nearly any failure
 - [B400](B400-one-missed-row-failed-a-history.md): One missed row could fail a history (a fault of the tests)
 - [B521](B521-a-hold-of-a-second-needs-a-quick-machine.md): The upheavals' last step needed a quick machine (a fault of the test)
+- [B661](B661-eased-fault-tests.md): Eased fault tests (**open**)
+- [B662](B662-untrue-documents.md): Untrue documents (**open**)

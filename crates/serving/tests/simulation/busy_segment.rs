@@ -95,3 +95,13 @@ fn with_two_copies_refusals_end_once_the_lost_owner_is_replaced() {
 fn with_two_copies_the_loss_of_an_owner_fails_no_query() {
     assert!(after_lost_zones(3.75, None).all(|it| it.failed() == 0), "queries were refused");
 }
+
+/// Known bug H83. Release 0.6.0 met this bound, by calls to nodes without a copy.
+#[test]
+#[should_panic(expected = "the refusals went on")]
+fn with_two_copies_refusals_end_within_5_s_of_the_loss_of_an_owner() {
+    let is_back = |record: Record| {
+        record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 5 * SECOND)
+    };
+    assert!(after_lost_zones(3.75, None).all(is_back), "the refusals went on");
+}

@@ -166,6 +166,13 @@ fn most_queries_are_answered_while_both_owners_of_a_segment_are_away() {
     check_seeds(&[1987, 3678, 4761]);
 }
 
+/// Known bug H74. Release 0.6.0 met these bounds, by calls to nodes without a copy.
+#[test]
+#[should_panic(expected = "share failed")]
+fn most_queries_are_answered_while_both_owners_of_a_segment_are_ten_times_slower() {
+    [442, 448, 714].into_iter().for_each(|seed| check_streams_of(seed, 0..3));
+}
+
 /// H74. With two copies, both owners of some segment would be slow, and would limit the cluster.
 #[test]
 fn with_a_copy_in_each_zone_most_queries_are_answered_while_two_nodes_are_ten_times_slower() {
