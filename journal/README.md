@@ -172,6 +172,7 @@ An entry whose code has been deleted says so under its title.
 
 | Entry | Subject | Status |
 |---|---|---|
+| [checking-the-first-fixes-of-0.7](checking-the-first-fixes-of-0.7.md) | What testers found in 0.6.0 and in the fixes after it | Current |
 | [reference-workload](reference-workload.md) | The generated table, and how answers are checked | Current |
 | [time-of-the-checks](time-of-the-checks.md) | Running all checks side by side | Current |
 | [cores-of-their-own](cores-of-their-own.md) | Judging lateness apart from load, and records with too few answers | Current |
