@@ -4,6 +4,7 @@
 //! judged, and none once every later sequence number is accounted for.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::RangeInclusive;
 
 use futures::{StreamExt, stream};
 use iceberg::spec::{FormatVersion, TableMetadata};
@@ -12,7 +13,10 @@ use lakepin_lake::{Error, Result, Table};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-const PARALLEL_READS: usize = 4;
+/// The walk must outrun the writers, whose commits it has to read while they wait for our lock. It is long
+/// only where few snapshots are retained, and then the files are small.
+const SNAPSHOTS_AT_ONCE: usize = 1024;
+const PARALLEL_READS: RangeInclusive<usize> = 4..=64;
 
 /// A state of a table that needs no more judging, and neither does any before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,7 +77,9 @@ impl Walk {
                 .filter(|file| tried.insert(hash_of(file)))
                 .map(|file| earlier_state(table, file, read(file.clone())))
                 .collect_vec();
-            let mut states = stream::iter(reads).buffered(PARALLEL_READS);
+            let files_at_once = (SNAPSHOTS_AT_ONCE / later.metadata.snapshots().len().max(1))
+                .clamp(*PARALLEL_READS.start(), *PARALLEL_READS.end());
+            let mut states = stream::iter(reads).buffered(files_at_once);
             while let Some(state) = states.next().await {
                 let Some(state) = state? else { continue };
                 if is_sought(&state.metadata) {
