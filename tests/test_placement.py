@@ -179,6 +179,7 @@ def test_a_node_with_another_key_is_ready_only_if_it_can_serve_as_well_alone(lak
         service.await_ready(2)
 
 
+@pytest.mark.own_cores(4)
 @pytest.mark.parametrize("coordinators", ["the ninth", "six"])
 def test_a_small_table_lies_on_sixteen_nodes_until_its_load_calls_for_replicas(
     lake, table, coordinators
@@ -192,9 +193,10 @@ def test_a_small_table_lies_on_sixteen_nodes_until_its_load_calls_for_replicas(
         first = service.search(table, explain=True, **exact)
         assert max(stage["nodes"] for stage in first["explain"]["stages"]) <= 16
         eventually(lambda: holders() <= 16)
-        # The ninth node is the first to turn to a group, so even a busy machine loads it enough.
+        # Only CPU time calls for a group. These turn to one first, so a few cores load them enough.
         by_address = sorted(service.nodes, key=lambda n: int(service.urls[n].rpartition(":")[2]))
-        asked = [*range(6)] * 5 if coordinators == "six" else by_address[8:9] * 30
+        first_ones = [by_address[at] for at in (8, 21, 16, 3, 11, 19)]
+        asked = first_ones * 5 if coordinators == "six" else first_ones[:1] * 30
         with ThreadPoolExecutor(6) as pool:
 
             def spreads_under_load():

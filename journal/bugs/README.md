@@ -75,7 +75,7 @@ Up to release 0.5.0, lakepin committed by default and inferred which engines wer
 - [B302](B302-an-expiry-restarts-the-pipeline.md): With commits, an expiry during a publication restarted the pipeline
 - [L612](L612-restore-brings-a-consent-back.md): Restore brings a consent back
 - [L615](L615-consent-survives-an-unsafe-library.md): Consent survives an unsafe library
-- [H782](H782-tagging-loses-to-a-quick-writer.md): Tagging loses to a quick writer on a slow store (**open**)
+- [H782](H782-tagging-loses-to-a-quick-writer.md): Tagging loses to a quick writer on a slow store
 
 ## Which index a table has
 
