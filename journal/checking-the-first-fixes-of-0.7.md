@@ -18,3 +18,20 @@ No tester has tried the fixes of admission, of the disk, of the web page, of the
 
 One run shared the machine with seven builds, at a load of over 400, and was stopped after a sixth of the Python tests. Its failures were writes that timed out on a stalled disk, two waits of the indexers' histories, and two tests of the page cache whose folder was in memory.
 A second had its files in memory, and passed four fifths of the tests on shared cores but for three. One showed [H782](bugs/H782-tagging-loses-to-a-quick-writer.md), one showed that H763 was fixed, and one had asked a node before it served an altered index.
+Two whole runs followed on an idle machine. The first failed H782's test again, and the test of replicas, which no longer got enough CPU time on shared cores. The second failed only two tests whose program had been copied from a folder that was gone. Both passed once it was built again.
+
+## What the fixes cost the main job
+
+This is `bench/reference.py` on 20M rows in a fleet's order, with 800 queries and 200,000 new rows a second. Release 0.6.0 and commit 07c9cbc7 ran in turn on an idle machine of 32 cores.
+
+| Three runs each | 0.6.0 | With the fixes |
+|---|---|---|
+| Failed queries, of 32,102 | 435, 0 and 59 | None |
+| The p99, in ms | Over 1% failed, 667 and 1,515 | 441, 266 and 267 |
+| CPU ms a query | 15.8, 15.5 and 15.2 | 15.6, 15.2 and 15.2 |
+| The indexers' CPU seconds | 426, 377 and 369 | 394, 380 and 378 |
+| The p99 until a commit is searchable, in s | 12.7, 9.5 and 10.0 | 9.1, 6.5 and 6.4 |
+| Bytes from the store for a query, in kB | 394, 394 and 398 | 273, 305 and 298 |
+| Wrong answers, of about 1,400 checked | None | None |
+
+The targets of 200 ms and 10 CPU ms are not met. The changes were not timed apart, so the gain cannot be given to one of them.
