@@ -261,6 +261,10 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
         case "usage":
             arguments = [LAUNCHER, "fleet_usage", str(HOME), f"{fleet.logs}/usage.jsonl"]
             fleet.start(step, *arguments, program=sys.executable)
+            if fleet.me in fleet.nodes:
+                own = f"http://{fleet.me}:{NODE_PORT}"
+                arguments = [LAUNCHER, "fleet_meter", own, f"{fleet.logs}/node.jsonl"]
+                fleet.start("meter", *arguments, program=sys.executable)
         case "stop" | "kill":
             end(more, signal.SIGTERM if step == "stop" else signal.SIGKILL)
         case "metrics":

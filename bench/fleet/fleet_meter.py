@@ -1,20 +1,28 @@
-"""Reads the metrics of many nodes, of which some may be down."""
+"""Reads the metrics of many nodes, of which some may be down.
+
+As a script it takes one node's URL and a file, which gets a line of JSON every second: the time,
+and each series that has changed.
+"""
 
 import itertools
+import json
 import re
 import statistics
+import sys
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 from common.deployment import call
 
 CLIENTS = 64
 EVERY_S = 10
 CPU = "process_cpu_seconds"
+NO_BUCKETS = "^(?!.*_bucket)"
 
 # A moment, and the CPU seconds of each node that answered then.
 Reading = tuple[float, dict[str, float]]
@@ -87,3 +95,18 @@ def used_seconds(readings: list[Reading]) -> list[float]:
         sum(new - old if new >= old else new for old, new in itertools.pairwise(counts))
         for counts in by_node.values()
     ]
+
+
+def record(url: str, out: Path) -> None:
+    known: dict[str, float] = {}
+    with out.open("a") as lines:
+        while True:
+            now = {name: it[url] for name, it in metrics([url], NO_BUCKETS).items()}
+            changed = {name: value for name, value in now.items() if known.get(name) != value}
+            print(json.dumps({"time": time.time()} | changed), file=lines, flush=True)
+            known = now
+            time.sleep(1 - time.time() % 1)
+
+
+if __name__ == "__main__":
+    record(sys.argv[1], Path(sys.argv[2]))

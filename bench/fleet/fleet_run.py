@@ -79,7 +79,7 @@ class Run:
         if fleet.me == fleet.driver:
             self.wait("start", self.driver + fleet.stores + self.workers)
             with self.step("create"):
-                self.take("create", dimensions=args.dimensions)
+                self.take("create", dimensions=args.dimensions, streams=args.streams)
             self.wait("write", self.workers)
             with self.step("index"):
                 self.take("declare", wait=True)
@@ -159,6 +159,7 @@ class Run:
         args, name, logs = self.args, self.args.name, Path(self.fleet.logs)
         settings = flags(
             rate=args.rate,
+            kind=args.kinds,
             balance=True,
             warm_up=f"{LEAD_S // 2}s",
             duration=f"{seconds}s",
@@ -192,7 +193,7 @@ class Run:
 
         def keep_reading() -> None:
             while not over.is_set():
-                series = fleet_meter.metrics(self.fleet.urls, "^(?!.*_bucket)")
+                series = fleet_meter.metrics(self.fleet.urls, fleet_meter.NO_BUCKETS)
                 sums = {name: [sum(it.values()), max(it.values())] for name, it in series.items()}
                 self.keep("metrics", {"time": time.time(), "sum_and_most": sums})
                 over.wait(METRICS_EVERY_S)
@@ -236,6 +237,7 @@ if __name__ == "__main__":
         ("rows", 1_000_000_000, "at the start"),
         ("share-rows", 2_500_000, "the rows that a machine takes on at a time"),
         ("dimensions", 256, "of a vector"),
+        ("streams", 6667, "episodes that arrive interleaved, as a fleet sends them"),
         ("file-rows", FILE_ROWS, "in a data file"),
         ("layout", "pyiceberg", "whose Parquet defaults to follow"),
         ("parallel-files", 3, "that a share writes at once. The ingest writes at least 8"),
@@ -245,12 +247,13 @@ if __name__ == "__main__":
         ("cache-disk", "24GB", "of each node"),
         ("name", "load", "of this load and its files. A further load needs another"),
         ("rate", 800, "queries a second"),
+        ("kinds", "", "send these in equal shares, in place of the reference mix"),
         ("ingest", 200_000, "new rows a second"),
         ("steady", 600, "seconds before the zone is killed"),
         ("lost", 60, "seconds without the zone"),
         ("returned", 180, "seconds after its return"),
         ("retain", 360, "the age in seconds at which a snapshot expires"),
-        ("check", 170, "answers of each kind to sample. Only retained snapshots can be scanned"),
+        ("check", 200, "answers of each kind to sample. Only retained snapshots can be scanned"),
         ("scanners", 120, "the shares of the scan"),
     ]:
         text = f"{meaning} [default: %(default)s]"
