@@ -28,9 +28,25 @@ Sums, `clips.order`, `distinct_by` and `sample` still make one number for each r
 
 These were judged by reading, and not built.
 
+## Messages between nodes
+
+A connection announces each message of over 64 KiB at its first frame, and allocates it only if it is given a charge, which the bytes then hold. Otherwise it passes over the frames, and the caller cancels the call, which frees the rest on the other side. So a refusal holds up no other message.
+
+Every stage of a query makes its calls with a `RoundMemory`. That pays for each large request until it is sent, and for each reply twice: as bytes until it is decoded, and as what the allocator counts of the decoding until the round ends. A round's first 512 KiB are free, so a small round takes no lock of the pool. A callee charges a large request to the client that its first bytes name.
+
+The pool also knows what each query holds, with the calls that it makes to its own node. A refusal is final, and so 413, if that alone is too much. So no other query's memory can cause a 413.
+
+| Option | Why not |
+|---|---|
+| To stop reading a connection until there is room | It stalls the small replies of all other queries on it |
+| To have the caller fetch each large reply when it has room | It adds a round trip, and a round needs all its replies at once anyway |
+| To add up the announced sizes after a refusal, and judge by the sum | It delays every 429 until the slowest node has replied, and misses the coordinator's own call |
+
+These were judged by reading too.
+
 ## What is not counted
 
-A coordinator's own buffers are still reserved by estimates. A reply from another node is charged when it has arrived, and not while it is on its way.
+A coordinator's own buffers are still reserved by estimates, and so is a reply once its round has ended. What a decoding takes beyond the reply's size is charged just after it. The replies to a node's own work, such as the pieces of a copy, are bounded by their kind and have no charge, so that queries cannot starve that work.
 
 ## Cost
 

@@ -20,8 +20,18 @@ Trying each kind of request on all rows showed twins, which are fixed too:
 
 **Tests.** `tests/test_long_values.py` sends each kind of request to a node under the limit, for a few rows and for all. `filter/few_rows_tests.rs` compares the new paths with a scan and counts the bytes that they keep, and `admission/working.rs` tests the charges.
 
-## What is still open
+## On a cluster
 
-A model tester who checked the fix aborted a coordinator on ten nodes, each under the documented limit. One query counted the distinct values of long texts.
-Each leaf stays within its own share, and replies with up to 512 MiB. The coordinator allocates each reply whole at its first frame, in `cluster/src/calls/wire.rs`, and charges it only once it has arrived.
-So the memory without a charge is the number of nodes times the size of a reply. A reply must be charged before it is allocated. No test shows this yet.
+**How it showed.** A model tester who checked that fix aborted a coordinator among ten nodes, each under the documented limit. One query counted the distinct values of long texts. Where the replies did not overlap, that query got 429, although it could never fit.
+
+**Cause.** Each node stayed within its own share, and replied with up to 512 MiB. The coordinator allocated each reply whole at its first frame, and charged it only once it had arrived. It judged a refusal by those replies alone, without the query's own call on that node.
+
+**Fix.** [A connection allocates a large message only once it has been paid for](../charging-memory.md#messages-between-nodes). These twins are fixed too:
+
+- A large request was allocated before its callee charged it, and its caller held a copy for each node with no charge.
+- A decoded reply was charged at the size of its bytes.
+- The tallies of a count had no charge between their round and their sum, while they waited for a core.
+- A cancelled call's reply was still sent and allocated.
+- A reply of over 512 MiB was taken for a node's failure. It now gets 413.
+
+**Tests.** `tests/test_large_replies.py` counts 1.6 GB on eight nodes. `calls/wire.rs` and `cluster/tests/calls.rs` test that only what is paid for is held, and `admission/round_memory.rs` tests which refusals are final.

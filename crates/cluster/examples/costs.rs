@@ -17,6 +17,10 @@ struct Filler(Bytes);
 
 #[async_trait::async_trait]
 impl Handler for Filler {
+    fn pay(&self, _: usize, _: &[u8]) -> Result<lakepin_cluster::Charge, Bytes> {
+        Ok(Box::new(()))
+    }
+
     async fn handle(&self, request: Bytes, _: Patience) -> Bytes {
         self.0.slice(..request.first_chunk().map_or(0, |len| usize::from_le_bytes(*len)))
     }

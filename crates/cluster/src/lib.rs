@@ -21,7 +21,8 @@ use tokio::sync::watch;
 
 pub use cache::{CacheStats, NodeCache};
 pub use calls::{
-    Arrival, CallBatch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_BYTE, crypto_provider,
+    Arrival, CallBatch, CallError, Charge, Handler, MAX_MESSAGE_BYTES, PEER_BYTE, ReplyPayer,
+    crypto_provider,
 };
 pub use huge_pages::allow_huge_pages;
 pub use lakepin_blocks::Patience;
@@ -139,14 +140,14 @@ impl Cluster {
         self.membership.watch()
     }
 
-    /// A batch that has no calls yet.
-    pub fn batch(&self) -> CallBatch<'_> {
-        CallBatch::new(self)
+    /// A batch that has no calls yet. Without a `payer`, its replies must be of a bounded size.
+    pub fn batch(&self, payer: Option<Arc<dyn ReplyPayer>>) -> CallBatch<'_> {
+        CallBatch::new(self, payer)
     }
 
     /// Runs the handler of `node` on `request`, as a batch of one call.
     pub async fn call(&self, node: NodeId, request: Bytes) -> Result<Bytes, CallError> {
-        let mut batch = self.batch();
+        let mut batch = self.batch(None);
         batch.send(node, request, false);
         batch.next().await.reply
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_blocks::Patience;
-use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeId};
+use lakepin_cluster::{Charge, Cluster, ClusterConfig, Handler, NodeId, ReplyPayer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
@@ -18,6 +18,10 @@ struct Echo(mpsc::UnboundedSender<&'static str>);
 
 #[async_trait::async_trait]
 impl Handler for Echo {
+    fn pay(&self, _: usize, start: &[u8]) -> Result<Charge, Bytes> {
+        if start.starts_with(b"unwelcome") { Err("no room".into()) } else { Ok(Box::new(())) }
+    }
+
     async fn handle(&self, request: Bytes, _: Patience) -> Bytes {
         match &request[..] {
             b"panic" => panic!("as asked"),
@@ -110,11 +114,36 @@ async fn concurrent_calls_of_all_sizes_get_their_own_replies() {
     assert!(futures::future::join_all(calls).await.into_iter().all(|is_echo| is_echo));
 }
 
+/// H620.
+#[tokio::test]
+async fn a_large_message_that_nobody_pays_for_fails_only_its_own_call() {
+    struct UpTo(usize);
+    impl ReplyPayer for UpTo {
+        fn pay(&self, bytes: usize) -> Option<Charge> {
+            (bytes <= self.0).then(|| Box::new(()) as Charge)
+        }
+    }
+    let (a, b) = Node::pair().await;
+    let requests = [("large", 4 << 20), ("unwelcome", 1 << 20), ("fits", 1 << 18), ("small", 1)];
+    let requests = requests.map(|(word, times)| Bytes::from(word.repeat(times)));
+    let mut batch = a.cluster.batch(Some(Arc::new(UpTo(1 << 20))));
+    requests.iter().for_each(|request| batch.send(b.id(), request.clone(), false));
+    for _ in &requests {
+        let arrival = batch.next().await;
+        match arrival.number {
+            0 => assert!(arrival.reply.unwrap_err().cause.contains("no room for its reply")),
+            1 => assert_eq!(arrival.reply.unwrap(), "no room"),
+            number => assert!(arrival.reply.unwrap() == requests[number]),
+        }
+    }
+    assert!(a.cluster.call(b.id(), requests[0].clone()).await.unwrap() == requests[0]);
+}
+
 #[tokio::test]
 async fn a_reply_that_may_wait_is_handed_over_with_the_first_that_may_not() {
     let (a, b) = Node::pair().await;
     for (last, more) in [("slow", None), ("panic", Some("hang")), ("urgent", Some("hang"))] {
-        let mut batch = a.cluster.batch();
+        let mut batch = a.cluster.batch(None);
         for request in ["hello", last].into_iter().chain(more) {
             batch.send(b.id(), request.into(), false);
         }

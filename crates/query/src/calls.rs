@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use lakepin_blocks::{Patience, encoded_len, to_bytes_in};
-use lakepin_cluster::{Arrival, CallBatch, Cluster, NodeId};
+use lakepin_blocks::{Patience, encoded_len, heap, take_from_bytes, to_bytes_in};
+use lakepin_cluster::{Arrival, CallBatch, Charge, Cluster, MAX_MESSAGE_BYTES, NodeId};
 use lakepin_serving::admission::Timing;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::admission::meter::{self, Meter};
-use crate::admission::{Admission, Charged, Priority, SMALL_REQUEST_BYTES, Use, cores};
-use crate::api::without_panic;
+use crate::admission::meter::{self, AccountId, Meter};
+use crate::admission::{
+    Admission, Charged, Priority, RoundMemory, SMALL_REQUEST_BYTES, Use, cores,
+};
+use crate::api::{ErrorCode, without_panic};
 use crate::failure::{Failure, Result};
 use crate::limits::SMALL_ROW_BYTES;
 use crate::protocol::Call;
@@ -32,7 +34,10 @@ const TRAILER_BYTES: usize = 4 * size_of::<u32>();
 /// On what terms a call is to be answered.
 #[derive(Default, Serialize, Deserialize)]
 struct CallTerms {
+    /// It comes first, so that a large request can be charged from its start.
     priority: Priority,
+    /// That of the query, if this node is its coordinator.
+    account: Option<AccountId>,
     /// How long the caller will wait. The callee counts from later on, so it never stops too soon.
     patience: Option<Duration>,
     /// How long ago the query came to the caller. The searches of older queries go first.
@@ -52,30 +57,38 @@ impl Peers {
         Self { cluster }
     }
 
-    /// Asks `peer` for the reply that `call` names, at the priority of the running query.
+    /// Asks `peer` for the reply that `call` names, at the priority of the running query. Its size must
+    /// be bounded or paid for.
     pub async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
         let mut calls = self.calls(None);
         calls.send(peer, call, &[]);
         calls.next().await.reply
     }
 
-    /// For making several calls at once, whose work stops at `until`.
-    pub fn calls(&self, until: Option<Instant>) -> Calls<'_> {
+    /// For making several calls at once. Those of a query's stage have `limits`.
+    pub fn calls(&self, limits: Option<CallLimits>) -> Calls<'_> {
         Calls {
-            batch: self.cluster.batch(),
+            batch: self.cluster.batch(limits.as_ref().map(|it| it.memory.clone() as _)),
             me: self.cluster.me(),
-            until,
+            limits,
             sent: Vec::new(),
             traffic: Traffic::default(),
         }
     }
 }
 
+/// The time and the memory that some calls have.
+pub struct CallLimits {
+    pub until: Instant,
+    /// Once it has been refused, every call fails.
+    pub memory: Arc<RoundMemory>,
+}
+
 /// Calls that are under way together. They are numbered from zero, and cancelled when this is dropped.
 pub struct Calls<'a> {
     batch: CallBatch<'a>,
     me: NodeId,
-    until: Option<Instant>,
+    limits: Option<CallLimits>,
     /// Each call's node, when it left, and its bytes.
     sent: Vec<(NodeId, Instant, usize)>,
     pub traffic: Traffic,
@@ -99,8 +112,6 @@ pub struct Ended<T> {
     pub reply: Result<T>,
     /// Present if the node replied.
     pub timing: Option<Timing>,
-    /// The size of the reply.
-    pub bytes: usize,
 }
 
 impl Calls<'_> {
@@ -108,16 +119,24 @@ impl Calls<'_> {
         let now = Instant::now();
         let terms = CallTerms {
             priority: meter::priority(),
-            patience: self.until.map(|until| until - now),
+            account: meter::account().filter(|_| peer == self.me),
+            patience: self.limits.as_ref().map(|it| it.until - now),
             query_age: meter::query_came().elapsed(),
             spare: spare.to_vec(),
         };
-        let request = Bytes::from(encode(&(terms, call)));
+        let request = encode(&(terms, call));
         self.sent.push((peer, now, request.len()));
         if peer != self.me {
             self.traffic.calls += 1;
             self.traffic.bytes += request.len();
         }
+        let request = match self.memory().filter(|_| request.len() > SMALL_REQUEST_BYTES) {
+            None => request.into(),
+            Some(memory) => match memory.for_message(request.capacity()) {
+                Some(it) => Bytes::from_owner(Charged { bytes: request, _memory: vec![it] }),
+                None => return self.batch.fail(peer, "there is no room for its request"),
+            },
+        };
         self.batch.send(
             peer,
             request,
@@ -135,7 +154,7 @@ impl Calls<'_> {
     pub async fn next<T: DeserializeOwned>(&mut self) -> Ended<T> {
         let Arrival { number, at, reply } = self.batch.next().await;
         let (node, sent_at, request_bytes) = self.sent[number];
-        let failed = |failure| Ended { number, node, reply: Err(failure), timing: None, bytes: 0 };
+        let failed = |failure| Ended { number, node, reply: Err(failure), timing: None };
         let reply = match reply {
             Ok(reply) => reply,
             Err(error) => return failed(unanswered(error)),
@@ -152,11 +171,43 @@ impl Calls<'_> {
         meter::charge_call(timing);
         self.traffic.worked += worked;
         self.traffic.bytes += if node == self.me { 0 } else { reply.len() };
-        let (reply, bytes) = (decode::<Result<T>>(body).flatten(), body.len());
+        let reply = self.decode_paid::<Result<T>>(body).flatten();
         if matches!(reply, Err(Failure::Outgrown)) {
             meter::outgrow();
         }
-        Ended { number, node, reply, timing: Some(timing), bytes }
+        Ended { number, node, reply, timing: Some(timing) }
+    }
+
+    fn memory(&self) -> Option<&RoundMemory> {
+        self.limits.as_ref().map(|it| &*it.memory)
+    }
+
+    /// A decoded reply can be far larger than its bytes, which only the allocator knows.
+    fn decode_paid<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
+        let pay = |bytes| match self.memory().is_none_or(|it| it.covers_decoded(bytes)) {
+            true => Ok(()),
+            false => Err(unanswered("there is no room for a reply")),
+        };
+        pay(body.len())?;
+        let before = heap::held_bytes();
+        let reply = decode(body)?;
+        pay(((heap::held_bytes() - before).max(0) as usize).saturating_sub(body.len()))?;
+        Ok(reply)
+    }
+}
+
+/// Room for a peer's large request of so many `bytes`, which has this `start`, or else the reply to it.
+pub fn pay(
+    admission: &Admission,
+    bytes: usize,
+    start: &[u8],
+) -> std::result::Result<Charge, Bytes> {
+    let priority = take_from_bytes(start).map_or(Priority::default(), |it| it.0);
+    match admission.reserve_call(priority, bytes) {
+        Ok(reserved) => Ok(Box::new(reserved)),
+        Err(error) => {
+            Err([encode(&Result::<()>::Err(error.into())), vec![0; TRAILER_BYTES]].concat().into())
+        }
     }
 }
 
@@ -167,16 +218,21 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     caller: Patience,
     answer: impl FnOnce(Call, Vec<u32>) -> F + Send + 'static,
 ) -> Bytes {
-    let (began, CallTerms { priority, patience, query_age, spare }) =
+    let (began, CallTerms { priority, account, patience, query_age, spare }) =
         (Instant::now(), decode(&request).unwrap_or_default());
     let deadline = patience.and_then(|it| began.into_std().checked_add(it));
-    let meter = Meter::of_call(priority, caller.until(deadline), query_age);
+    let meter = Meter::of_call(priority, caller.until(deadline), query_age, account);
     let lag = admission.lag.at(began);
     let work = without_panic(async move {
         let reserve = || admission.reserve(Use::Request, request.len() * DECODED_REQUEST_COPIES);
         let _memory = (request.len() > SMALL_REQUEST_BYTES).then(reserve).transpose()?;
         let (_, call): (CallTerms, Call) = decode(&request)?;
         let reply = answer(call, spare).await?;
+        if reply.len() + TRAILER_BYTES > MAX_MESSAGE_BYTES {
+            let most = MAX_MESSAGE_BYTES >> 20;
+            let cause = format!("one node's results take more than {most} MiB: ask for less");
+            return Err(ErrorCode::TooLarge.because(cause).into());
+        }
         // A query's reply can wait long for the network, or for its coordinator's turn.
         let reserve = || admission.reserve(Use::Replies, reply.len());
         let memory =

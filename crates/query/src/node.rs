@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::Patience;
-use lakepin_cluster::{Cluster, Handler, LifeStage, NodeCache};
+use lakepin_cluster::{Charge, Cluster, Handler, LifeStage, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::{BUSY_FROM, SendPace};
@@ -285,6 +285,10 @@ struct CallHandler(Arc<Node>);
 
 #[async_trait]
 impl Handler for CallHandler {
+    fn pay(&self, bytes: usize, start: &[u8]) -> std::result::Result<Charge, Bytes> {
+        calls::pay(&self.0.admission, bytes, start)
+    }
+
     async fn handle(&self, request: Bytes, patience: Patience) -> Bytes {
         let node = self.0.clone();
         let answer = |call, spare| async move { node.answer(call, spare).await };

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::CallError;
 use super::callee::Answering;
 use super::link::PendingCall;
+use super::{CallError, Charge, ReplyPayer};
 use crate::{Cluster, NodeId};
 
 /// Tells the replies that need no attention until the last call of their batch has ended.
@@ -32,9 +32,16 @@ struct Inbox {
     under_way: usize,
     may_wait: Option<MayWait>,
     reader: Option<Waker>,
+    payer: Option<Arc<dyn ReplyPayer>>,
 }
 
 impl ReplyTo {
+    /// Room for a large reply of so many `bytes`.
+    pub fn pay(&self, bytes: usize) -> Option<Charge> {
+        let payer = self.inbox.lock().payer.clone();
+        payer.map_or(Some(Box::new(())), |payer| payer.pay(bytes))
+    }
+
     pub fn send(self, outcome: Result<Bytes, String>) {
         let mut inbox = self.inbox.lock();
         inbox.under_way -= 1;
@@ -74,8 +81,9 @@ enum CallProgress {
 }
 
 impl<'a> CallBatch<'a> {
-    pub(crate) fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, calls: Vec::new(), inbox: Arc::default() }
+    pub(crate) fn new(cluster: &'a Cluster, payer: Option<Arc<dyn ReplyPayer>>) -> Self {
+        let inbox = Arc::new(Mutex::new(Inbox { payer, ..Inbox::default() }));
+        Self { cluster, calls: Vec::new(), inbox }
     }
 
     /// Spares the task a turn for each reply that `may_wait`, until another call is sent. Such a reply
@@ -90,11 +98,7 @@ impl<'a> CallBatch<'a> {
     /// when it is [`Cluster::suspected`]. If the handler holds the call until there is news, say that
     /// it `is_held`. It then costs nothing meanwhile, but does not find out that `node` is silent.
     pub fn send(&mut self, node: NodeId, request: Bytes, is_held: bool) {
-        let reply = ReplyTo { number: self.calls.len(), inbox: self.inbox.clone() };
-        {
-            let mut inbox = self.inbox.lock();
-            (inbox.under_way, inbox.may_wait) = (inbox.under_way + 1, None);
-        }
+        let reply = self.begin();
         let progress = if node == self.cluster.me {
             let callee = self.cluster.callee.clone();
             let answer =
@@ -108,6 +112,18 @@ impl<'a> CallBatch<'a> {
             ))
         };
         self.calls.push((node, progress));
+    }
+
+    /// Adds a call that fails at once, for this `cause`.
+    pub fn fail(&mut self, node: NodeId, cause: &str) {
+        self.begin().send(Err(cause.into()));
+        self.calls.push((node, CallProgress::Ended));
+    }
+
+    fn begin(&self) -> ReplyTo {
+        let mut inbox = self.inbox.lock();
+        (inbox.under_way, inbox.may_wait) = (inbox.under_way + 1, None);
+        ReplyTo { number: self.calls.len(), inbox: self.inbox.clone() }
     }
 
     /// The next call to end. It waits for ever if none is under way.

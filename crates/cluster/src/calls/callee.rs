@@ -17,8 +17,8 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::PeerStream;
 use super::link::IDLE_LIMIT;
-use super::wire::{FrameKind, Message, Wire, check_size};
-use super::{Credentials, Handler};
+use super::wire::{FrameKind, Message, Received, Wire, check_size};
+use super::{Charge, Credentials, Handler};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -71,9 +71,21 @@ impl Callee {
 
     /// The handler's reply, or why there is none.
     pub async fn answer(&self, request: Bytes, patience: Patience) -> Result<Bytes, String> {
-        let handler = self.handler.read().clone().ok_or("it is still starting")?;
+        let handler = self.handler()?;
         let reply = AssertUnwindSafe(handler.handle(request, patience)).catch_unwind().await;
         reply.map_err(|_| "its handler panicked".into())
+    }
+
+    fn handler(&self) -> Result<Arc<dyn Handler>, &'static str> {
+        self.handler.read().clone().ok_or("it is still starting")
+    }
+
+    /// Room for the large request of a `call`, or the message that refuses it.
+    fn pay(&self, call: u64, bytes: usize, start: &[u8]) -> Result<Charge, Message> {
+        let failure =
+            |cause: &'static str| Message { kind: FrameKind::Failure, call, body: cause.into() };
+        let charge = self.handler().map_err(failure)?.pay(bytes, start);
+        charge.map_err(|body| Message { kind: FrameKind::Reply, call, body })
     }
 
     async fn reply(
@@ -117,15 +129,27 @@ impl Callee {
 
     async fn take_calls(self: &Arc<Self>, shared: &Arc<Mutex<Connection>>) -> io::Result<()> {
         loop {
-            let Message { kind, call, body } =
-                poll_fn(|cx| shared.lock().wire.poll_receive(cx)).await?;
+            let received = poll_fn(|cx| shared.lock().wire.poll_receive(cx)).await?;
             let Connection { wire, running } = &mut *shared.lock();
+            let Message { kind, call, body } = match received {
+                Received::Whole(message) => message,
+                Received::Announced { call, bytes, start } => {
+                    match self.pay(call, bytes, &start) {
+                        Ok(charge) => wire.accept(charge),
+                        Err(refusal) => wire.send(refusal),
+                    }
+                    continue;
+                }
+            };
             match kind {
                 FrameKind::Request => {
                     let reply = |patience| self.clone().reply(shared.clone(), call, body, patience);
                     running.insert(call, Answering::start(reply));
                 }
-                FrameKind::Cancel => _ = running.remove(&call).inspect(Answering::cancel),
+                FrameKind::Cancel => {
+                    running.remove(&call).inspect(Answering::cancel);
+                    wire.abandon(call);
+                }
                 FrameKind::Ping => wire.send(Message::empty(FrameKind::Pong, 0)),
                 _ => return Err(io::Error::other("a caller sent a reply")),
             }

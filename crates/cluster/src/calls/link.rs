@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use super::Credentials;
 use super::batch::ReplyTo;
 use super::handshake::PeerStream;
-use super::wire::{FrameKind, Message, Wire};
+use super::wire::{FrameKind, Message, Received, Wire};
 use crate::NodeId;
 
 pub(super) const TICK: Duration = Duration::from_millis(25);
@@ -78,7 +78,7 @@ impl PeerLink {
     pub fn cancel(&self, call: u64) {
         let LinkState { wire, unsent, waiting, .. } = &mut *self.state.lock();
         match (waiting.remove(&call), wire) {
-            (Some(_), Some(wire)) => wire.send(Message::empty(FrameKind::Cancel, call)),
+            (Some(_), Some(wire)) => give_up(wire, call),
             _ => unsent.retain(|request| request.call != call),
         }
     }
@@ -130,8 +130,15 @@ impl PeerLink {
             (state.wire, state.silent_ticks) = (Some(wire), state.is_owed().then_some(0));
         }
         loop {
-            let message = poll_fn(|cx| self.state.lock().poll_receive(cx)).await;
-            if let Err(error) = message.and_then(|message| self.deliver(message)) {
+            let received = poll_fn(|cx| self.state.lock().poll_receive(cx)).await;
+            let taken = received.and_then(|received| match received {
+                Received::Whole(message) => self.deliver(message),
+                Received::Announced { call, bytes, .. } => {
+                    self.make_room(call, bytes);
+                    Ok(())
+                }
+            });
+            if let Err(error) = taken {
                 return error;
             }
         }
@@ -171,6 +178,17 @@ impl PeerLink {
         true
     }
 
+    /// Accepts the reply to a `call` if its batch pays for so many `bytes`, and otherwise fails that call.
+    fn make_room(&self, call: u64, bytes: usize) {
+        let LinkState { wire: Some(wire), waiting, .. } = &mut *self.state.lock() else { return };
+        if let Some(charge) = waiting.get(&call).and_then(|it| it.reply.pay(bytes)) {
+            wire.accept(charge);
+        } else if let Some(PendingCall { reply, .. }) = waiting.remove(&call) {
+            give_up(wire, call);
+            reply.send(Err(format!("there is no room for its reply of {bytes} bytes")));
+        }
+    }
+
     fn deliver(&self, message: Message) -> io::Result<()> {
         let outcome = match message.kind {
             FrameKind::Reply => Some(Ok(message.body)),
@@ -180,6 +198,10 @@ impl PeerLink {
         };
         let mut state = self.state.lock();
         let answered = outcome.and_then(|it| Some((state.waiting.remove(&message.call)?, it)));
+        // A refusal can come before all of its request has left.
+        if let Some(wire) = state.wire.as_mut().filter(|_| answered.is_some()) {
+            wire.abandon(message.call);
+        }
         state.silent_ticks = state.is_owed().then_some(0);
         self.set_suspect(false, &"it answered");
         drop(state);
@@ -203,6 +225,11 @@ impl PeerLink {
     }
 }
 
+fn give_up(wire: &mut Wire<PeerStream>, call: u64) {
+    wire.abandon(call);
+    wire.send(Message::empty(FrameKind::Cancel, call));
+}
+
 impl LinkState {
     fn is_owed(&self) -> bool {
         self.waiting.values().any(|waiting| !waiting.is_held)
@@ -222,7 +249,7 @@ impl LinkState {
         }
     }
 
-    fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Message>> {
+    fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Received>> {
         let received = self.wire.as_mut().expect("it is connected").poll_receive(cx);
         if received.is_pending() {
             Poll::Ready(Err(ready!(self.poll_given_up(cx))))

@@ -21,9 +21,22 @@ pub use wire::MAX_MESSAGE_BYTES;
 
 use crate::NodeId;
 
+/// Memory that stays reserved until this is dropped.
+pub type Charge = Box<dyn Send + Sync>;
+
+/// Pays for the large replies of a [`CallBatch`], before they are allocated.
+pub trait ReplyPayer: Send + Sync {
+    /// Room for a reply of so many `bytes`. Without it, the call fails.
+    fn pay(&self, bytes: usize) -> Option<Charge>;
+}
+
 /// Answers the calls that reach a node.
 #[async_trait]
 pub trait Handler: Send + Sync {
+    /// Room for a peer's large request of so many `bytes`, which has this `start`, before it is allocated.
+    /// Otherwise the reply that refuses it.
+    fn pay(&self, bytes: usize, start: &[u8]) -> Result<Charge, Bytes>;
+
     /// The reply to `request`. If the caller gives up, `patience` ends at once, and the future is
     /// dropped when it next waits.
     async fn handle(&self, request: Bytes, patience: Patience) -> Bytes;

@@ -2,7 +2,8 @@
 //!
 //! A frame is a kind (1 byte), a call number (8), the whole message's length (4), and the message's
 //! next [`FRAME_BYTES`] at most. Large messages go one after another, and small ones pass between
-//! their frames, so a reader assembles one message at a time.
+//! their frames, so a reader assembles one message at a time. It allocates a large one only once that
+//! has been paid for, and otherwise passes over its frames, so a refusal holds up no other message.
 
 use std::collections::VecDeque;
 use std::io;
@@ -13,10 +14,14 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::io::{poll_read_buf, poll_write_buf};
 
+use super::Charge;
+
 /// The longest request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
 const FRAME_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 13;
+/// So much of a large message is shown to whoever is asked to pay for it.
+const SHOWN_BYTES: usize = 32;
 /// Small, since a node may have a connection from and to each of a thousand peers.
 const MIN_READ_BYTES: usize = 2 << 10;
 
@@ -56,6 +61,38 @@ impl Message {
     }
 }
 
+/// What a reader gets.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Received {
+    Whole(Message),
+    /// A large message has begun. It is lost unless it is [accepted](Wire::accept) before the next read.
+    Announced {
+        call: u64,
+        bytes: usize,
+        start: [u8; SHOWN_BYTES],
+    },
+}
+
+/// The large message whose frames are coming. One of another call means that its sender has given it up.
+struct LargeMessage {
+    call: u64,
+    bytes: usize,
+    received_bytes: usize,
+    /// Absent unless it has been accepted.
+    body: Option<PaidBody>,
+}
+
+struct PaidBody {
+    bytes: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for PaidBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 /// Refuses a body that the other side would not read.
 pub(super) fn check_size(body: Bytes) -> Result<Bytes, String> {
     match body.len() {
@@ -70,7 +107,7 @@ pub(super) struct Wire<S> {
     large_outgoing: VecDeque<Message>,
     large_sent_bytes: usize,
     incoming: BytesMut,
-    large_incoming: Vec<u8>,
+    large_incoming: Option<LargeMessage>,
     heard: bool,
     /// Of the task that receives, which also writes what a sender could not.
     receiver: Waker,
@@ -84,7 +121,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
             large_outgoing: VecDeque::new(),
             large_sent_bytes: 0,
             incoming: BytesMut::new(),
-            large_incoming: Vec::new(),
+            large_incoming: None,
             heard: false,
             receiver: Waker::noop().clone(),
         }
@@ -104,8 +141,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         }
     }
 
+    /// Keeps the message that was just announced. Its body holds the `charge` for as long as it lasts.
+    pub fn accept(&mut self, charge: Charge) {
+        if let Some(large) = &mut self.large_incoming {
+            large.body = Some(PaidBody { bytes: Vec::with_capacity(large.bytes), _charge: charge });
+        }
+    }
+
+    /// Frees the large messages of a `call` that are under way, in either direction.
+    pub fn abandon(&mut self, call: u64) {
+        if self.large_outgoing.front().is_some_and(|message| message.call == call) {
+            self.large_sent_bytes = 0;
+        }
+        self.large_outgoing.retain(|message| message.call != call);
+        if let Some(large) = self.large_incoming.as_mut().filter(|it| it.call == call) {
+            large.body = None;
+        }
+    }
+
     /// Writes what is queued while it waits for the next message.
-    pub fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Message>> {
+    pub fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Received>> {
         self.receiver.clone_from(cx.waker());
         let _ = self.poll_write(cx)?;
         self.poll_read(cx)
@@ -140,7 +195,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     /// Reads about one frame a turn, for the same reason.
-    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Message>> {
+    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Received>> {
         let mut read_bytes = 0;
         loop {
             if let Some(message) = self.parse()? {
@@ -159,28 +214,38 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         }
     }
 
-    fn parse(&mut self) -> io::Result<Option<Message>> {
+    fn parse(&mut self) -> io::Result<Option<Received>> {
         let malformed = || io::Error::other("a malformed frame arrived");
         while let Some(mut header) = self.incoming.get(..HEADER_BYTES) {
             let kind = *FrameKind::ALL.get(usize::from(header.get_u8())).ok_or_else(malformed)?;
-            let (call, len) = (header.get_u64_le(), header.get_u32_le() as usize);
-            let is_large = len > FRAME_BYTES;
-            let assembled = if is_large { self.large_incoming.len() } else { 0 };
-            if len > MAX_MESSAGE_BYTES || assembled > len {
+            let (call, bytes) = (header.get_u64_le(), header.get_u32_le() as usize);
+            if bytes > MAX_MESSAGE_BYTES {
                 return Err(malformed());
             }
-            let frame_end = HEADER_BYTES + FRAME_BYTES.min(len - assembled);
+            let begun =
+                self.large_incoming.as_mut().filter(|it| (it.call, it.bytes) == (call, bytes));
+            let received_bytes = begun.as_ref().map_or(0, |it| it.received_bytes);
+            let frame_end = HEADER_BYTES + FRAME_BYTES.min(bytes - received_bytes);
             let Some(part) = self.incoming.get(HEADER_BYTES..frame_end) else {
                 self.incoming.reserve(frame_end - self.incoming.len());
                 break;
             };
-            let mut small = Vec::new();
-            let body = if is_large { &mut self.large_incoming } else { &mut small };
-            body.reserve_exact(len - assembled);
-            body.extend_from_slice(part);
+            let body = if bytes <= FRAME_BYTES {
+                Some(Bytes::copy_from_slice(part))
+            } else if let Some(large) = begun {
+                large.received_bytes += part.len();
+                large.body.iter_mut().for_each(|body| body.bytes.extend_from_slice(part));
+                let ended = self.large_incoming.take_if(|it| it.received_bytes == bytes);
+                ended.and_then(|it| it.body).map(Bytes::from_owner)
+            } else {
+                let start = *part.first_chunk().ok_or_else(malformed)?;
+                self.large_incoming =
+                    Some(LargeMessage { call, bytes, received_bytes, body: None });
+                return Ok(Some(Received::Announced { call, bytes, start }));
+            };
             self.incoming.advance(frame_end);
-            if body.len() == len {
-                return Ok(Some(Message { kind, call, body: std::mem::take(body).into() }));
+            if let Some(body) = body {
+                return Ok(Some(Received::Whole(Message { kind, call, body })));
             }
         }
         Ok(None)
@@ -195,7 +260,12 @@ mod tests {
 
     impl Wire<DuplexStream> {
         async fn receive(&mut self) -> io::Result<Message> {
-            std::future::poll_fn(|cx| self.poll_receive(cx)).await
+            loop {
+                match std::future::poll_fn(|cx| self.poll_receive(cx)).await? {
+                    Received::Whole(message) => return Ok(message),
+                    Received::Announced { .. } => self.accept(Box::new(())),
+                }
+            }
         }
     }
 
@@ -232,6 +302,41 @@ mod tests {
         let mut received = transfer(&sent, 1 << 22).await;
         received.sort_by_key(|message| message.body.len() > FRAME_BYTES);
         assert!(received == expected);
+    }
+
+    /// H620.
+    #[tokio::test]
+    async fn a_large_message_is_held_only_while_it_is_paid_for_and_wanted() {
+        let (near, far) = tokio::io::duplex(4096);
+        let (mut sender, mut receiver) = (Wire::new(near), Wire::new(far));
+        let (refused, given_up, kept) = (0, 1, 2);
+        let message =
+            |call| Message { kind: FrameKind::Reply, call, body: vec![call as u8; 1 << 20].into() };
+        [refused, given_up, kept].into_iter().for_each(|call| sender.send(message(call)));
+        let (charges, mut announced) = (std::sync::Arc::new(()), Vec::new());
+        let held = || std::sync::Arc::strong_count(&charges) - 1;
+        let whole = loop {
+            let received = tokio::select! {
+                _ = sender.receive() => unreachable!("nothing is sent back"),
+                it = std::future::poll_fn(|cx| receiver.poll_receive(cx)) => it.unwrap(),
+            };
+            let (call, bytes, start) = match received {
+                Received::Whole(message) => break message,
+                Received::Announced { call, bytes, start } => (call, bytes, start),
+            };
+            assert_eq!((held(), bytes, start), (0, 1 << 20, [call as u8; SHOWN_BYTES]));
+            announced.push(call);
+            if call != refused {
+                receiver.accept(Box::new(charges.clone()));
+            }
+            if call == given_up {
+                sender.abandon(call);
+            }
+        };
+        assert!(whole == message(kept));
+        assert_eq!((announced, held()), (vec![refused, given_up, kept], 1));
+        drop(whole);
+        assert_eq!(held(), 0);
     }
 
     #[tokio::test]

@@ -5,6 +5,7 @@
 //! buffers by this rule (Choudhury and Hahne's dynamic thresholds).
 
 use std::cell::Cell;
+use std::collections::hash_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -13,7 +14,7 @@ use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::meter::{self, Meter};
+use super::meter::{self, AccountId, Meter};
 use super::{ClientId, Lane, MEMORY_BYTES, Priority};
 use crate::api::{ErrorCode, QueryError};
 use crate::limits::SMALL_ROW_BYTES;
@@ -48,6 +49,30 @@ struct MemoryLedger {
     free: u64,
     /// By client, and then by lane.
     held: HashMap<ClientId, [u64; 3]>,
+    /// Those that hold something.
+    accounts: HashMap<AccountId, Holdings>,
+}
+
+/// What one query holds on this node, with its calls to it.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Holdings {
+    pub bytes: u64,
+    /// What it would have held if its latest refusal had been a grant.
+    pub refused_at_bytes: u64,
+}
+
+/// Whom memory is charged to.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Holder {
+    priority: Priority,
+    account: Option<AccountId>,
+}
+
+impl Holder {
+    /// The running task, at this `priority`.
+    pub fn running(priority: Priority) -> Self {
+        Self { priority, account: meter::account() }
+    }
 }
 
 /// What a client would hold in all and in one lane, and what would be free, after a reservation.
@@ -61,7 +86,7 @@ struct After {
 #[derive(Debug)]
 pub struct Reservation {
     memory: Memory,
-    holder: Priority,
+    holder: Holder,
     bytes: u64,
     /// The task whose searches may fill it, if it is for their results.
     foreseen_by: Weak<Meter>,
@@ -100,7 +125,7 @@ pub enum Use {
     Order,
     /// The rows that a search for `clips` lists and compares.
     Clips,
-    /// Replies of nodes, until they are sent, and until the last of their round has come.
+    /// Calls and replies until they are sent, and replies until the last of their round has come.
     Replies,
     /// What an answer takes as JSON, beyond what its rows have reserved.
     Json,
@@ -120,7 +145,8 @@ impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
         let gauge = metrics::gauge!("lakepin_query_memory_bytes");
-        let ledger = Mutex::new(MemoryLedger { free: bytes, held: HashMap::default() });
+        let (held, accounts) = Default::default();
+        let ledger = Mutex::new(MemoryLedger { free: bytes, held, accounts });
         Self(Arc::new(Pool { bytes, ledger, freed: Notify::new(), gauge }))
     }
 
@@ -130,7 +156,7 @@ impl Memory {
         let bytes = bytes.min(self.0.bytes / 2);
         loop {
             let freed = self.0.freed.notified();
-            match self.take(holder, bytes, |after| after.in_lane <= after.free) {
+            match self.take(Holder::running(holder), bytes, |after| after.in_lane <= after.free) {
                 Some(reservation) => return reservation,
                 None => freed.await,
             }
@@ -144,7 +170,8 @@ impl Memory {
         purpose: Use,
         bytes: u64,
     ) -> Result<Reservation, QueryError> {
-        let mut taken = self.take(holder, bytes, |_| true).ok_or_else(|| purpose.refusal(bytes))?;
+        let taken = self.reserve_as(Holder::running(holder), bytes);
+        let mut taken = taken.ok_or_else(|| purpose.refusal(bytes))?;
         if let Some(meter) = meter::current().filter(|_| purpose.is_result()) {
             meter.foreseen_bytes.fetch_add(bytes, Relaxed);
             taken.foreseen_by = Arc::downgrade(&meter);
@@ -152,8 +179,18 @@ impl Memory {
         Ok(taken)
     }
 
+    /// The same for a `holder` that need not be running, and for what no search fills.
+    pub(super) fn reserve_as(&self, holder: Holder, bytes: u64) -> Option<Reservation> {
+        self.take(holder, bytes, |_| true)
+    }
+
+    pub(super) fn holdings(&self, holder: Holder) -> Holdings {
+        let of_account = |account| self.0.ledger.lock().accounts.get(&account).copied();
+        holder.account.and_then(of_account).unwrap_or_default()
+    }
+
     /// No memory yet.
-    pub(super) fn nothing(&self, holder: Priority) -> Reservation {
+    pub(super) fn nothing(&self, holder: Holder) -> Reservation {
         Reservation { memory: self.clone(), holder, bytes: 0, foreseen_by: Weak::new() }
     }
 
@@ -164,7 +201,7 @@ impl Memory {
 
     /// For what could as well wait. The client then holds no more than is left free.
     pub fn reserve_spare(&self, holder: Priority, bytes: u64) -> Option<Reservation> {
-        self.take(holder, bytes, |after| after.held <= after.free)
+        self.take(Holder::running(holder), bytes, |after| after.held <= after.free)
     }
 
     /// What is small needs no room, so that large things cannot crowd it out.
@@ -173,10 +210,25 @@ impl Memory {
         Allowance { memory, holder, purpose, covered_bytes: SMALL_ROW_BYTES, held }
     }
 
-    fn take(&self, holder: Priority, bytes: u64, fits: fn(&After) -> bool) -> Option<Reservation> {
+    fn take(&self, holder: Holder, bytes: u64, fits: fn(&After) -> bool) -> Option<Reservation> {
         let ledger = &mut *self.0.ledger.lock();
-        let free = ledger.free.checked_sub(bytes)?;
-        let mut lanes = ledger.held.get(&holder.client).copied().unwrap_or_default();
+        if ledger.take(holder.priority, bytes, fits).is_none() {
+            let holdings = ledger.accounts.get_mut(&holder.account?)?;
+            holdings.refused_at_bytes = holdings.bytes.saturating_add(bytes);
+            return None;
+        }
+        if let Some(account) = holder.account.filter(|_| bytes > 0) {
+            ledger.accounts.entry(account).or_default().bytes += bytes;
+        }
+        self.0.gauge.increment(bytes as f64);
+        Some(Reservation { memory: self.clone(), holder, bytes, foreseen_by: Weak::new() })
+    }
+}
+
+impl MemoryLedger {
+    fn take(&mut self, holder: Priority, bytes: u64, fits: fn(&After) -> bool) -> Option<()> {
+        let free = self.free.checked_sub(bytes)?;
+        let mut lanes = self.held.get(&holder.client).copied().unwrap_or_default();
         lanes[holder.lane as usize] += bytes;
         let [held, in_lane] = [lanes.iter().sum(), lanes[holder.lane as usize]].map(|it| it as f64);
         let held_per_free = match holder.lane {
@@ -187,10 +239,9 @@ impl Memory {
         if after.held > held_per_free * after.free || !fits(&after) {
             return None;
         }
-        ledger.free = free;
-        ledger.held.insert(holder.client, lanes);
-        self.0.gauge.increment(bytes as f64);
-        Some(Reservation { memory: self.clone(), holder, bytes, foreseen_by: Weak::new() })
+        self.free = free;
+        self.held.insert(holder.client, lanes);
+        Some(())
     }
 }
 
@@ -223,7 +274,7 @@ impl Use {
     }
 
     /// Why so many `bytes` were refused. If that `is_final`, they would not fit an idle node either.
-    fn refusal_of(self, bytes: usize, is_final: bool) -> QueryError {
+    pub(super) fn refusal_of(self, bytes: usize, is_final: bool) -> QueryError {
         if !is_final {
             return self.refusal(bytes as u64);
         }
@@ -305,7 +356,7 @@ impl Reservation {
     /// Whether it could be made to have so many `bytes`. It must not be for results.
     pub(super) fn resize(&mut self, bytes: u64) -> bool {
         let change = match bytes.checked_sub(self.bytes) {
-            Some(more) => self.memory.take(self.holder, more, |_| true),
+            Some(more) => self.memory.reserve_as(self.holder, more),
             None => Some(self.memory.nothing(self.holder)),
         };
         let Some(mut change) = change else { return false };
@@ -322,9 +373,16 @@ impl Drop for Reservation {
         self.note_filled();
         let ledger = &mut *self.memory.0.ledger.lock();
         ledger.free += self.bytes;
-        let mut lanes = ledger.held.remove(&self.holder.client).unwrap_or_default();
-        lanes[self.holder.lane as usize] -= self.bytes;
-        ledger.held.extend((lanes != [0; 3]).then_some((self.holder.client, lanes)));
+        let Holder { priority: Priority { client, lane }, account } = self.holder;
+        let mut lanes = ledger.held.remove(&client).unwrap_or_default();
+        lanes[lane as usize] -= self.bytes;
+        ledger.held.extend((lanes != [0; 3]).then_some((client, lanes)));
+        if let Some(Entry::Occupied(mut holdings)) = account.map(|it| ledger.accounts.entry(it)) {
+            holdings.get_mut().bytes -= self.bytes;
+            if holdings.get().bytes == 0 {
+                holdings.remove();
+            }
+        }
         self.memory.0.gauge.decrement(self.bytes as f64);
         self.memory.0.freed.notify_waiters();
     }

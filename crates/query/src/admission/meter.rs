@@ -28,11 +28,16 @@ pub struct Meter {
     pub(super) patience: Patience,
     /// When the query came to its coordinator.
     query_came: Instant,
+    /// A query shares it with the calls that it makes to its own node.
+    account: AccountId,
     has_outgrown: AtomicBool,
     /// What it has reserved for the results of its searches.
     pub(super) foreseen_bytes: AtomicU64,
     reading: Mutex<MeterTotals>,
 }
+
+/// Tells whose memory something is, among the queries on one node.
+pub type AccountId = std::num::NonZeroU64;
 
 /// What has been counted so far.
 #[derive(Clone, Copy, Default)]
@@ -63,15 +68,29 @@ pub struct InStage {
 
 impl Meter {
     pub fn new(priority: Priority, patience: Patience) -> Arc<Self> {
-        Self::of_call(priority, patience, Duration::ZERO)
+        Self::of_call(priority, patience, Duration::ZERO, None)
     }
 
-    /// The meter of a call, whose query came to its coordinator `query_age` ago.
-    pub fn of_call(priority: Priority, patience: Patience, query_age: Duration) -> Arc<Self> {
+    /// The meter of a call, whose query came to its coordinator `query_age` ago. It has an `account` if that is this node.
+    pub fn of_call(
+        priority: Priority,
+        patience: Patience,
+        query_age: Duration,
+        account: Option<AccountId>,
+    ) -> Arc<Self> {
+        let account = account.unwrap_or_else(|| AccountId::MIN | fastrand::u64(..));
         let now = Instant::now();
         let query_came = now.checked_sub(query_age).unwrap_or(now);
         let (has_outgrown, foreseen_bytes, reading) = Default::default();
-        Arc::new(Self { priority, patience, query_came, has_outgrown, foreseen_bytes, reading })
+        Arc::new(Self {
+            priority,
+            patience,
+            query_came,
+            account,
+            has_outgrown,
+            foreseen_bytes,
+            reading,
+        })
     }
 
     pub fn read(&self) -> MeterTotals {
@@ -148,6 +167,11 @@ pub fn charge_read(bytes: u64) {
 /// The priority of the running task. A node's own work has the default.
 pub fn priority() -> Priority {
     METER.try_with(|meter| meter.priority).unwrap_or_default()
+}
+
+/// That of the running task.
+pub fn account() -> Option<AccountId> {
+    METER.try_with(|meter| meter.account).ok()
 }
 
 /// What the running task has reserved for the results of its searches.

@@ -16,6 +16,7 @@ pub mod meter;
 pub mod overtime;
 mod peaks;
 pub mod progress;
+mod round_memory;
 mod slices;
 pub mod thread_clock;
 mod thread_shares;
@@ -47,6 +48,7 @@ pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, U
 use meter::{Meter, MeterTotals};
 pub use peaks::PeakTurn;
 use peaks::Peaks;
+pub use round_memory::RoundMemory;
 pub use working::Room;
 
 /// What the queries on a node may hold together.
@@ -195,7 +197,17 @@ impl Admission {
         self.memory.allowance(meter::priority(), purpose)
     }
 
-    /// The same for something that also shrinks.
+    /// The same for the messages of a round of calls.
+    pub fn round_memory(&self) -> Arc<RoundMemory> {
+        Arc::new(RoundMemory::new(&self.memory))
+    }
+
+    /// Reserves memory for a call that is arriving, in the name of its `holder`.
+    pub fn reserve_call(&self, holder: Priority, bytes: usize) -> Result<Reservation, QueryError> {
+        self.memory.reserve(holder, Use::Request, bytes as u64)
+    }
+
+    /// Memory for something that grows and shrinks.
     pub fn room(&self) -> Room {
         Room::new(&self.memory)
     }

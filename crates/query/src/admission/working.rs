@@ -8,7 +8,7 @@ use std::cell::RefCell;
 
 use lakepin_blocks::{Error, Result, heap};
 
-use super::memory::{Memory, Reservation, WORKING_BYTES};
+use super::memory::{Holder, Memory, Reservation, WORKING_BYTES};
 use super::meter;
 
 /// So much needs no room, so that large searches cannot crowd small ones out. Room is also taken in such steps.
@@ -48,7 +48,9 @@ impl Room {
         if (wanted..=wanted + STEP_BYTES as u64).contains(&self.bytes()) {
             return true;
         }
-        self.reserved.get_or_insert_with(|| self.memory.nothing(meter::priority())).resize(wanted)
+        self.reserved
+            .get_or_insert_with(|| self.memory.nothing(Holder::running(meter::priority())))
+            .resize(wanted)
     }
 }
 

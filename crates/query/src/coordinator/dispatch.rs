@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::scatter::{Outcome, Resuming, StagePlan, scatter};
 use super::trace::Trace;
-use crate::admission::{Use, meter};
+use crate::admission::meter;
 use crate::api::Skipped;
 use crate::failure::{Failure, Result, bypass_directory};
 use crate::mount::{PartKind, Version, View};
@@ -185,8 +185,7 @@ impl<'a> Dispatch<'a> {
         };
         let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
         let (routes, _stage) = (Resuming { routes, readers }, meter::enter(stage.name));
-        let memory = self.node.admission.allowance(Use::Replies);
-        let (outcomes, traffic) = scatter(self.node, memory, stage, routes, items, call).await;
+        let (outcomes, traffic) = scatter(self.node, stage, routes, items, call).await;
         if outcomes.iter().any(|it| matches!(it.reply, Err(Failure::NotWarm))) {
             return Err(Failure::NotWarm);
         }

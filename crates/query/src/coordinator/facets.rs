@@ -61,10 +61,10 @@ impl MatchCounter<'_> {
             is_by_keys: false,
         };
         let mut sum = Tally::empty(&counting);
-        let shares =
+        let (shares, mut memory) =
             match request.count || !counting.facets.is_empty() || counting.grouping.is_some() {
                 true => Box::pin(self.tallies.shares(matching.clone(), counting)).await?,
-                false => Vec::new(),
+                false => (Vec::new(), self.admission.allowance(Use::Counts)),
             };
         let mut _joined_memory = Vec::new();
         if let Some((joins, grouping)) = self.joins.zip(joined_grouping) {
@@ -72,7 +72,6 @@ impl MatchCounter<'_> {
             (sum.totals, _joined_memory) = Box::pin(totals).await?;
         }
         let encoded_bytes: usize = shares.iter().map(|share| share.bytes()).sum();
-        let mut memory = self.admission.allowance(Use::Counts);
         let aggregates = self.plan.aggregates.as_ref();
         let add_up = || {
             for share in shares {

@@ -16,9 +16,9 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
 use super::lateness::{Inquiry, have_stalled, late};
-use crate::admission::{Allowance, Lane, meter};
+use crate::admission::{Lane, meter};
 use crate::api::{ErrorCode, QueryError};
-use crate::calls::{Ended, Peers, Traffic};
+use crate::calls::{CallLimits, Ended, Peers, Traffic};
 use crate::failure::{Failure, Result};
 use crate::node::Node;
 use crate::protocol::{Call, Reply};
@@ -85,10 +85,9 @@ pub struct Outcome<T> {
 ///
 /// Each item is in exactly one outcome. A stage that is not partial ends at the first item that cannot
 /// be answered, and the items that were still under way then fail with it. So they do
-/// when the replies outgrow `memory`.
+/// when the replies outgrow the query's memory.
 pub async fn scatter<T: DeserializeOwned>(
     coordinator: &Node,
-    mut memory: Allowance,
     stage: StagePlan,
     routes: impl Routes,
     items: &[u32],
@@ -100,10 +99,12 @@ pub async fn scatter<T: DeserializeOwned>(
     let spread = routes.placement().spread();
     let table = spread.has_groups().then(|| spread.table());
     let mut round = with_view(coordinator, |view| Round::start(routes, items, work, view));
-    let mut under_way = peers.calls(Some(stage.until));
+    let memory = coordinator.admission.round_memory();
+    let mut under_way =
+        peers.calls(Some(CallLimits { until: stage.until, memory: memory.clone() }));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
-    let (mut callees, mut inquiry, mut held_bytes) = (Vec::new(), None::<Inquiry>, 0);
+    let (mut callees, mut inquiry, mut refusal) = (Vec::new(), None::<Inquiry>, None);
     let (mut stall, mut stall_check_at) = (None, stage.yields_from);
     while !round.is_done() {
         let is_first = replies.is_empty();
@@ -119,10 +120,15 @@ pub async fn scatter<T: DeserializeOwned>(
         }
         tokio::select! {
             biased;
-            Ended { number: id, node, reply, timing, bytes } = under_way.next() => {
-                held_bytes += bytes;
-                if !memory.covers(held_bytes) {
+            Ended { number: id, node, mut reply, timing } = under_way.next() => {
+                if reply.is_err() {
+                    refusal = memory.refusal();
+                }
+                if refusal.is_some() {
                     break;
+                }
+                if node == peers.cluster.me() && reply.as_ref().is_err_and(Failure::is_overload) {
+                    reply = memory.crowded_out().map_or(reply, |error| Err(error.into()));
                 }
                 with_view(coordinator, |view| {
                     if let Some((table, timing)) = table.zip(timing) {
@@ -168,7 +174,7 @@ pub async fn scatter<T: DeserializeOwned>(
     let (ended_early, outcomes) = (round.is_done() && !stage.partial, round.outcomes());
     let failure_of = |call: usize| replies.get(call)?.as_ref()?.as_ref().err().cloned();
     let fatal = outcomes.iter().find_map(|it| failure_of(it.call)).filter(|_| ended_early);
-    let fatal = fatal.or(memory.finish().err().map(Failure::Query));
+    let fatal = fatal.or(refusal.map(Failure::Query));
     let store_waits = inquiry.map(Inquiry::store_waits).unwrap_or_default();
     let outcomes = outcomes.into_iter().map(|outcome| {
         let reply = match replies.get_mut(outcome.call) {

@@ -10,9 +10,11 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId, to_bytes};
 use lakepin_segment::RowSet;
+use parking_lot::Mutex;
 
 use super::directory::DirectoryLookup;
 use super::dispatch::Dispatch;
+use crate::admission::{Allowance, Use};
 use crate::failure::Result;
 use crate::protocol::{Counting, Matching, SegmentTask};
 
@@ -34,8 +36,12 @@ pub struct TallyCollector<'a> {
 }
 
 impl TallyCollector<'_> {
-    /// Shares that together count every `matching` row once.
-    pub async fn shares(self, matching: Matching, counting: Counting) -> Result<Shares> {
+    /// Shares that together count every `matching` row once, and memory that covers them unless it was refused.
+    pub async fn shares(
+        self,
+        matching: Matching,
+        counting: Counting,
+    ) -> Result<(Shares, Allowance)> {
         let (cache, entries) = (&self.dispatch.node.cache, &self.dispatch.version.root.segments);
         let id_of = |segment: u32| entries[segment as usize].live_rows_id();
         let task = SegmentTask::Tally(counting);
@@ -52,19 +58,30 @@ impl TallyCollector<'_> {
             (kept.iter().flat_map(|it| it.iter().cloned()))
                 .partition(|share| share.segments.iter().all(|id| uncounted.contains_key(id)));
         shares.iter().flat_map(|share| &share.segments).for_each(|id| _ = uncounted.remove(id));
+        let mut held_bytes: usize = shares.iter().map(|share| share.bytes()).sum();
+        let mut memory = self.dispatch.node.admission.allowance(Use::Counts);
+        memory.covers(held_bytes);
         let matches = self.directory.segments_matching(&matching).await?;
         uncounted.retain(|_, segment| matches.contains(*segment));
         if uncounted.is_empty() {
-            return Ok(shares);
+            return Ok((shares, memory));
         }
 
         // Segments that have changed are apt to change again, so they get shares of their own.
         let settled: HashSet<_> = outdated.iter().flat_map(|share| &share.segments).collect();
+        let account = &Mutex::new((&mut memory, &mut held_bytes));
         let ask = |is_settled: bool| {
             let chosen = uncounted.iter().filter(|(id, _)| settled.contains(id) == is_settled);
             let segments: RowSet = chosen.map(|(_, segment)| *segment).collect();
             let (matching, task) = (matching.clone(), task.clone());
-            async move { self.dispatch.ask(fastrand::u64(..), &segments, matching, task).await }
+            async move {
+                let replies: Vec<(_, Bytes)> =
+                    self.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
+                let (memory, held_bytes) = &mut *account.lock();
+                **held_bytes += replies.iter().map(|(_, tally)| tally.len()).sum::<usize>();
+                memory.covers(**held_bytes);
+                Result::Ok(replies)
+            }
         };
         let replies = tokio::try_join!(ask(true), ask(false))?;
         shares.extend(replies.0.into_iter().chain(replies.1).map(|(segments, tally)| {
@@ -77,7 +94,7 @@ impl TallyCollector<'_> {
             let bytes = shares.iter().map(|share| share.bytes()).sum();
             cache.keep_value(key, Arc::new(shares.clone()), bytes);
         }
-        Ok(shares)
+        Ok((shares, memory))
     }
 }
 

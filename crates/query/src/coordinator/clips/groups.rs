@@ -87,7 +87,7 @@ impl GroupLister<'_> {
     /// The number of the `matching` rows.
     pub(super) async fn count(self, matching: Matching) -> Result<u64> {
         let Self { dispatch, directory, .. } = self;
-        let shares =
+        let (shares, _memory) =
             TallyCollector { dispatch, directory }.shares(matching, Counting::default()).await?;
         shares.iter().map(|share| Ok(from_bytes::<Tally>(&share.tally)?.all.rows)).sum()
     }

@@ -179,8 +179,7 @@ async fn totals_by_keys(
 ) -> Result<(Totals, Vec<Reservation>)> {
     let node = tallies.dispatch.node;
     let counting = Counting { grouping: Some(grouping), is_by_keys: true, ..Counting::default() };
-    let shares = Box::pin(tallies.shares(matching, counting)).await?;
-    let mut memory = node.admission.allowance(Use::Counts);
+    let (shares, mut memory) = Box::pin(tallies.shares(matching, counting)).await?;
     let add_up = || {
         let (mut sum, encoded_bytes) =
             (Totals::default(), shares.iter().map(|it| it.bytes()).sum::<usize>());
