@@ -14,6 +14,7 @@ from harness.mining import mine
 from harness.oracle import same
 from harness.typed import COLUMNS, FLAGS, database_of, typed_rows
 from test_aggregates import COARSE, CONDITIONS, FINE, NUMBERS, check
+from test_subqueries import fetched_bytes
 
 import lakepin
 
@@ -267,6 +268,25 @@ def test_a_mean_of_a_joined_column_takes_no_group_for_each_of_its_values(lake, s
     request = {"group_by": ["frame"], "aggregates": {"it": "avg(ep.seconds)"}}
     groups = of_joined_episodes(lake, service, "timed", episodes, rows, **request)
     assert [group["values"]["it"] for group in groups] == pytest.approx([seconds.mean()] * 120)
+
+
+def test_h783_the_joined_numbers_of_a_query_share_one_list_of_keys(lake, service):
+    keys, rng = [f"{it:0250}" for it in range(4000)], np.random.default_rng(2)
+    # Each column has nulls for other keys.
+    numbers = {
+        f"c{it}": pa.array(rng.integers(-999, 999, len(keys)), mask=rng.random(len(keys)) < 0.3)
+        for it in range(8)
+    }
+    episodes, rows = pa.table({"episode": keys} | numbers), pa.table({"episode": keys})
+    for name, table in [("episodes", episodes), ("frames", rows)]:
+        flags = [f"--filter={','.join(table.column_names)}", "--max-segment-rows=200"]
+        service.index(lake.create_table(f"shared.{name}", table), *flags)
+    join, before = {"ep": {"table": "shared.episodes", "on": ["episode"]}}, fetched_bytes(service)
+    request = {"group_by": ["episode"], "aggregates": {it: f"max(ep.{it})" for it in numbers}}
+    groups = service.search("shared.frames", join=join, limit=0, **request)["aggregates"]
+    assert [group["values"] for group in groups] == pa.table(numbers).to_pylist()
+    of_one_list = (len(service.urls) - 1) * len(keys) * len(keys[0])
+    assert 0 < fetched_bytes(service) - before < 1.5 * of_one_list
 
 
 def test_the_texts_of_as_many_joined_keys_as_the_limit_allows_can_be_counted(tmp_path):

@@ -195,7 +195,7 @@ fn the_keys_of_joins_are_those_of_a_scan() {
         let numbers: BTreeMap<_, _> = izip!(expected, 0..).step_by(2).collect();
         let list =
             KeyUnion::of_bytes(numbers.iter().map(|(it, number)| lookup::entry(it, *number)));
-        let lookup = Lookup { fields: fields.into(), list: named(list.unwrap()) };
+        let lookup = Lookup { fields: fields.into(), list: named(list.unwrap()), place: 0 };
         let runs = search(&among, |it| it.looked_up(&lookup, &among));
         for row in among.iter() {
             let expected = numbers.get(&tuple(fields, row)).map(|it| Key::Number(*it));

@@ -24,10 +24,10 @@ pub(super) fn entry(tuple: &[u8], number: i128) -> Vec<u8> {
     entry
 }
 
-/// No tuple is the start of another.
-fn number_of(tuple: &[u8], list: &KeyList) -> Option<Key> {
+/// The last of a tuple's first numbers, of which none `is_text`. No tuple is the start of another.
+fn number_of(tuple: &[u8], list: &KeyList, is_text: &[bool]) -> Option<Key> {
     let entry = list.seeker().first_from(Key::Bytes(tuple))?.bytes();
-    Some(read_part(entry.strip_prefix(tuple)?, &[false])??.owned())
+    Some(read_part(entry.strip_prefix(tuple)?, is_text)??.owned())
 }
 
 impl FilterColumns<'_> {
@@ -49,7 +49,7 @@ impl FilterColumns<'_> {
             (self.values_of(&lookup.fields, self.if_few(among))?, lookup.list.keys()?);
         let (mut known, mut numbers) = (HashMap::<Box<[u32]>, u32>::default(), IndexSet::default());
         let (mut ranks, mut tuple, columns) = (Vec::new(), Vec::new(), 0..lookup.fields.len());
-        let mut starts = Vec::new();
+        let (mut starts, is_text) = (Vec::new(), vec![false; lookup.place + 1]);
         for (place, _) in among.words() {
             heap::reserve(&mut starts, WORD_ROWS as usize)?;
             let mut last = None;
@@ -63,8 +63,8 @@ impl FilterColumns<'_> {
                     if known.len() == MOST_KNOWN {
                         known.clear();
                     }
-                    let found =
-                        number_of(&tuple, list).map_or(0, |it| numbers.insert_full(it).0 + 1);
+                    let found = number_of(&tuple, list, &is_text)
+                        .map_or(0, |it| numbers.insert_full(it).0 + 1);
                     *known.entry(ranks[..].into()).or_insert(found as u32)
                 });
                 starts.extend((last.replace(found) != Some(found)).then_some((row, found)));
@@ -100,7 +100,7 @@ mod tests {
                 listed.collect_vec().into_iter().map(|tuple| (tuple, rng.i128(-most..most)));
             let numbers: HashMap<_, _> = listed.collect();
             let list = KeyUnion::of_bytes(numbers.iter().map(|(tuple, it)| entry(tuple, *it)));
-            let lookup = Lookup { fields: fields[..].into(), list: named(list.unwrap()) };
+            let lookup = Lookup { fields: fields[..].into(), list: named(list.unwrap()), place: 0 };
             let runs = table.search(|columns| columns.looked_up(&lookup, &RowSet::all(rows)));
             for row in 0..rows {
                 let expected = numbers.get(&tuple_of(row)).map(|it| Key::Number(*it));

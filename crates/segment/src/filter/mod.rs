@@ -67,7 +67,7 @@ pub use keyed::ValueReach;
 pub use nesting::{
     column_path, column_type, elements_of, is_elements, is_shape, shapes_of, type_name,
 };
-pub use other_tables::{JoinedGrouping, JoinedValues, ValuesByKey};
+pub use other_tables::{ByKey, JoinedGrouping, JoinedValues, NumbersByKey, ValuesByKey};
 pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;

@@ -13,7 +13,7 @@ use super::key_list::{KeyList, KeyUnion};
 use super::lookup::entry;
 use super::predicate::{Condition, Predicate, Quantifier};
 use super::totals::{Grouping, Lookup, Measure, Total, Totals};
-use super::tuples::write_tuple;
+use super::tuples::{write_part, write_tuple};
 
 impl Condition {
     /// Shows `visit` each of its fields, to read or to replace.
@@ -60,7 +60,71 @@ impl Grouping {
     }
 }
 
+/// What a key takes in a table that has room to grow, beside its own bytes.
+const BYTES_A_KEY: usize = 256;
+
 /// What some expressions of another table are for each of its keys, while that is gathered.
+pub trait ByKey: Default {
+    /// The same once it is whole.
+    type Whole: Weight;
+
+    /// Takes in groups whose first parts are the `key_parts` of a key. A further part is a value for it, of the
+    /// expression at this `place`. Places ascend. It stops once it is told that it may not hold so many bytes.
+    fn add(
+        &mut self,
+        groups: &Totals,
+        key_parts_and_place: (usize, u32),
+        covers: impl FnMut(usize) -> bool,
+    );
+
+    /// It has been given so many `expressions`.
+    fn finish(self, expressions: usize) -> Result<Self::Whole>;
+}
+
+/// Numbers, which become one list for the [`Lookup`]s of all expressions. So each key is held once.
+#[derive(Default)]
+pub struct NumbersByKey {
+    /// By tuple, how many places have been written, and their parts.
+    by_key: HashMap<Box<[u8]>, (u32, Vec<u8>)>,
+    bytes: usize,
+}
+
+impl ByKey for NumbersByKey {
+    type Whole = KeyList;
+
+    fn add(
+        &mut self,
+        groups: &Totals,
+        (key_parts, place): (usize, u32),
+        mut covers: impl FnMut(usize) -> bool,
+    ) {
+        let mut tuple = Vec::new();
+        for (parts, _) in groups.in_any_order() {
+            if !covers(self.bytes) {
+                return;
+            }
+            let Some(&&Some(Key::Number(number))) = parts.get(key_parts) else { continue };
+            write_tuple(parts[..key_parts].iter().copied(), &mut tuple);
+            let (written, numbers) = self.by_key.entry(tuple[..].into()).or_insert_with(|| {
+                self.bytes += BYTES_A_KEY + 2 * tuple.len();
+                Default::default()
+            });
+            self.bytes -= numbers.capacity();
+            for next in *written..=place {
+                write_part((next == place).then_some(Key::Number(number)), numbers);
+            }
+            (*written, self.bytes) = (place + 1, self.bytes + numbers.capacity());
+        }
+    }
+
+    fn finish(self, _: usize) -> Result<KeyList> {
+        let entry =
+            |(tuple, (_, numbers)): (Box<[u8]>, (_, Vec<u8>))| [&tuple[..], &numbers].concat();
+        KeyUnion::of_bytes(self.by_key.into_iter().map(entry))
+    }
+}
+
+/// Values of any kind, by which the keys fall into classes.
 #[derive(Default)]
 pub struct ValuesByKey {
     /// Each once.
@@ -82,16 +146,15 @@ pub struct JoinedValues {
     bytes: usize,
 }
 
-impl ValuesByKey {
-    /// Takes in groups whose first parts are the `key_parts` of a key. A further part is a value for it, of the
-    /// expression at this `place`. It stops once it is told that it may not hold so many bytes.
-    pub fn add(
+impl ByKey for ValuesByKey {
+    type Whole = JoinedValues;
+
+    fn add(
         &mut self,
         groups: &Totals,
         (key_parts, place): (usize, u32),
         mut covers: impl FnMut(usize) -> bool,
     ) {
-        const BYTES_A_KEY: usize = 256;
         const BYTES_A_VALUE: usize = 32;
         let mut tuple = Vec::new();
         self.values.insert(None);
@@ -112,19 +175,7 @@ impl ValuesByKey {
         }
     }
 
-    /// The list of a [`Lookup`] that gives each key its value, if it has been given one expression of numbers.
-    pub fn into_numbers(self) -> Result<KeyList> {
-        let entries = self.by_key.into_iter().filter_map(|(tuple, numbers)| {
-            match self.values[numbers.last()?.1 as usize] {
-                Some(Key::Number(number)) => Some(entry(&tuple, number)),
-                _ => None,
-            }
-        });
-        KeyUnion::of_bytes(entries)
-    }
-
-    /// It has been given so many `expressions`.
-    pub fn finish(self, expressions: usize) -> Result<JoinedValues> {
+    fn finish(self, expressions: usize) -> Result<JoinedValues> {
         let mut classes = IndexSet::<_, RandomState>::default();
         let mut entries = Vec::with_capacity(self.by_key.len());
         // Equal tables get equal lists, and so share what is kept under those.

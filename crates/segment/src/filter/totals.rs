@@ -33,8 +33,10 @@ pub struct Grouping {
 pub struct Lookup {
     /// The columns of the key.
     pub fields: Arc<[i32]>,
-    /// Each of its keys is a [tuple](super::write_tuple) with its number.
+    /// Each of its keys is a [tuple](super::write_tuple) with its numbers.
     pub list: NamedList,
+    /// Which of those it is. It is null for a key that has fewer.
+    pub place: usize,
 }
 
 /// Something that is worked out for each group.

@@ -9,8 +9,8 @@ use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId, Weight, from_bytes};
 use lakepin_segment::filter::bound::Condition;
 use lakepin_segment::filter::{
-    Expression, Grouping, JoinedGrouping, KeyList, Lookup, NamedList, Totals, ValuesByKey,
-    column_type,
+    ByKey, Expression, Grouping, JoinedGrouping, KeyList, Lookup, NamedList, NumbersByKey, Totals,
+    ValuesByKey, column_type,
 };
 
 use super::{Joined, Joins};
@@ -43,13 +43,14 @@ impl Joins {
     ) -> Result<(Totals, Vec<Reservation>)> {
         let (dispatch, node) = (tallies.dispatch, tallies.dispatch.node);
         let (mut numbers, mut _lists) = (HashMap::default(), Vec::new());
-        for of in JoinedGrouping::numbers_in(grouping) {
-            let Some(at) = WideSchema::table_of(of.field()) else { continue };
+        let measured = JoinedGrouping::numbers_in(grouping).into_iter();
+        let measured = measured.filter_map(|it| Some((WideSchema::table_of(it.field())?, it)));
+        for (at, expressions) in measured.into_group_map() {
             let table = &self.tables[at];
-            let (list, _memory) =
-                table.values_of(&[of], dispatch, ValuesByKey::into_numbers).await?;
-            let (lookup, held) = table.lookup(&list, dispatch).await?;
-            numbers.insert(of, lookup);
+            let (list, _memory) = table.values_of::<NumbersByKey>(&expressions, dispatch).await?;
+            let (first, held) = table.lookup(&list, dispatch).await?;
+            let lookups = (0..).map(|place| Lookup { place, ..first.clone() });
+            numbers.extend(expressions.into_iter().zip(lookups));
             _lists.push(held);
         }
         let mut joined = JoinedGrouping::new(grouping, WideSchema::table_of, &numbers);
@@ -63,9 +64,8 @@ impl Joins {
         // One table at a time, since its values take several times as much while they are found.
         let mut values = Vec::new();
         for (at, expressions) in &joined.tables {
-            let (table, finish) =
-                (&self.tables[*at], |it: ValuesByKey| it.finish(expressions.len()));
-            let found = table.values_of(expressions, dispatch, finish).await?;
+            let table = &self.tables[*at];
+            let found = table.values_of::<ValuesByKey>(expressions, dispatch).await?;
             let (lookup, held) = table.lookup(&found.0.classes, dispatch).await?;
             joined.own.lookups.push(lookup);
             values.push(found);
@@ -87,7 +87,7 @@ impl Joins {
 }
 
 impl Joined {
-    /// Offers the nodes a `list` that has a number for each key.
+    /// Offers the nodes a `list` that has numbers for each key, and looks up the first.
     async fn lookup(
         &self,
         list: &KeyList,
@@ -96,29 +96,29 @@ impl Joined {
         let publish = || asking.node.key_lists.publish(KeyList(list.0.clone()));
         let (name, held) = asking.node.compute(list.bytes() <= BRIEF_BYTES, publish).await?;
         let (fields, list) = (self.own_key[..].into(), NamedList::new(name, held.keys.clone()));
-        Ok((Lookup { fields, list }, held))
+        Ok((Lookup { fields, list, place: 0 }, held))
     }
 
-    /// What some `expressions` of the wider schema are for each key, in the form that `finish` gives.
+    /// What some `expressions` of the wider schema are for each key, as `V` gathers that.
     /// It is kept for as long as the table has these rows.
-    async fn values_of<T: Weight>(
+    async fn values_of<V: ByKey>(
         &self,
         expressions: &[&Expression],
         asking: &Dispatch<'_>,
-        finish: impl FnOnce(ValuesByKey) -> lakepin_blocks::Result<T>,
-    ) -> Result<(Arc<T>, Vec<Reservation>)> {
+    ) -> Result<(Arc<V::Whole>, Vec<Reservation>)> {
         let (node, mut source) = (asking.node, self.source.clone());
         let own = |it: &&Expression| Expression { field: own_id(it.field()), ..(*it).clone() };
         let expressions = expressions.iter().map(own).collect_vec();
         let rows = source.view.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
         let question = (&source.table.name, rows, source.is_empty, &self.key, &expressions);
-        let key = (ObjectId::derived((TypeId::of::<T>(), question)), 0);
-        let values = match node.cache.value(key).and_then(|it| it.downcast::<T>().ok()) {
+        let key = (ObjectId::derived((TypeId::of::<V::Whole>(), question)), 0);
+        let values = match node.cache.value(key).and_then(|it| it.downcast::<V::Whole>().ok()) {
             Some(kept) => kept,
             None => loop {
-                match Box::pin(self.find_values(&source, &expressions, asking)).await {
+                match Box::pin(self.find_values::<V>(&source, &expressions, asking)).await {
                     Ok((values, _memory)) => {
-                        let values = Arc::new(node.compute(false, || finish(values)).await?);
+                        let finish = || values.finish(expressions.len());
+                        let values = Arc::new(node.compute(false, finish).await?);
                         node.cache.keep_value(key, values.clone(), values.weight());
                         break values;
                     }
@@ -133,13 +133,13 @@ impl Joined {
         Ok((values, memory.finish()?))
     }
 
-    async fn find_values(
+    async fn find_values<V: ByKey>(
         &self,
         source: &Source,
         expressions: &[Expression],
         asking: &Dispatch<'_>,
-    ) -> Result<(ValuesByKey, Vec<Reservation>)> {
-        let (node, mut values) = (asking.node, ValuesByKey::default());
+    ) -> Result<(V, Vec<Reservation>)> {
+        let (node, mut values) = (asking.node, V::default());
         if source.is_empty {
             return Ok((values, Vec::new()));
         }
