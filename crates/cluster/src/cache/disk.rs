@@ -91,6 +91,10 @@ impl Disk {
         self.shared.extents.read().holes.total_bytes()
     }
 
+    pub fn losses(&self) -> u64 {
+        self.shared.extents.read().losses
+    }
+
     pub fn stats(&self) -> CacheStats {
         CacheStats {
             disk_bytes: self.shared.extents.read().held_bytes(),

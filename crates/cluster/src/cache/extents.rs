@@ -83,6 +83,8 @@ pub(super) struct Extents {
     protected: HashMap<ObjectId, u32>,
     held_bytes: u64,
     serials: u64,
+    /// How many extents have ever been dropped.
+    pub losses: u64,
 }
 
 impl Extents {
@@ -220,6 +222,7 @@ impl Extents {
             let len = u64::from(extent.len);
             *held = DiskHolding { bytes: held.bytes - len, room: held.room - extent.room() };
             self.held_bytes -= len;
+            self.losses += 1;
             self.clock.remove(&extent.place);
             self.holes.free(extent.place..extent.place + extent.room());
         }

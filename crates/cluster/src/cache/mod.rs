@@ -186,6 +186,11 @@ impl NodeCache {
         self.disk.as_ref().map_or(0, Disk::free_bytes)
     }
 
+    /// Grows whenever the disk drops anything.
+    pub fn disk_losses(&self) -> u64 {
+        self.disk.as_ref().map_or(0, Disk::losses)
+    }
+
     /// How much of `object` is on the disk.
     pub fn disk_bytes_of(&self, object: ObjectId) -> u64 {
         self.disk.as_ref().map_or(0, |disk| disk.held(object).bytes)

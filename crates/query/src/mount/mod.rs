@@ -50,6 +50,7 @@ pub use mounts::Retainer;
 pub use objects::Objects;
 pub use parts::{Part, files_id, home_id};
 pub use ranges::COPY_CHUNK_BYTES;
+pub use recent::Moment;
 pub use segments::MountedSegment;
 pub use stripes::{CellCoverage, mount_shard, shards_at_once};
 pub use view::View;

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::mount::{Objects, Part, PartKind, Version};
+use crate::mount::{Moment, Objects, Part, PartKind, Version};
 use crate::protocol::{FileRows, Stock};
 
 /// In a cluster that starts as a whole, a node is ready after this long, and goes on copying.
@@ -213,12 +213,13 @@ impl NodeShare {
             return Err(refusal.into());
         }
         let (recent, at) = (version.recent(kind), Instant::now());
+        let now = Moment { at, disk_losses: self.objects.ranges.cache.disk_losses() };
         let check = |(offset, calls): (usize, u32)| {
             let part = version.part(kind, indexes[offset])?;
             Ok((offset, part, calls, !part.is_warm(&self.objects)))
         };
         let parts: Vec<_> =
-            recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;
+            recent.unchecked(indexes, now).into_iter().map(check).collect::<Result<_>>()?;
         if !parts.is_empty() {
             self.replica.lock().note_use(at.into_std());
         }
@@ -233,7 +234,7 @@ impl NodeShare {
         let is_cold = parts.iter().any(|(.., is_cold)| *is_cold);
         for (offset, part, calls, was_cold) in parts {
             if !was_cold {
-                recent.note_warm(indexes[offset], at);
+                recent.note_warm(indexes[offset], now);
             }
             self.note_calls(part, calls, was_cold, need.is_spare(offset), at);
         }
