@@ -123,11 +123,26 @@ impl<'a> FetchCall<'a> {
         if self.fetcher.reads_store { Ok(()) } else { Err(self.file.source.abandoned().into()) }
     }
 
+    /// All columns share their waves, so that a new file's are kept by the time that queries come.
     pub async fn warm(mut self, projection: &Projection) -> Parsed<Warmed> {
-        let mut pages = Vec::new();
-        // One chunk at a time, so that warming takes at most one core from the queries.
+        let (shelf, mut wants, mut pages) = (&self.fetcher.shelf, Vec::new(), KeptPages::new());
         for column in self.narrow_columns(projection)? {
-            pages.extend(self.warm_column(column).await?);
+            for page in column.row_pages().filter(|page| !shelf.has_page(column.page_id(*page))) {
+                let (id, want) =
+                    (column.page_id(page), Want::new(0, column.clone(), page, Vec::new()));
+                match want.lacks_huge_page() {
+                    true => pages.push((id, shelf.keep_no_rows(id))),
+                    false => wants.push(want),
+                }
+            }
+        }
+        while !wants.is_empty() {
+            let (mut batch, bytes) = next_wave(wants.iter_mut(), self.fetcher.joining);
+            let mut tab = Tab::new(&|_| Ok(()));
+            let loads = self.read(&mut batch, bytes, Purpose::Warming, &mut tab).await?;
+            pages.extend(join_all(loads).await.into_iter().flatten().flatten());
+            let done = batch.len();
+            wants.drain(..done);
         }
         Ok(Warmed { cost: self.cost, pages })
     }
@@ -148,26 +163,6 @@ impl<'a> FetchCall<'a> {
             })
         });
         Ok(chunks.collect())
-    }
-
-    async fn warm_column(&mut self, column: OpenChunk) -> Parsed<KeptPages> {
-        let (shelf, mut wants, mut kept) = (&self.fetcher.shelf, Vec::new(), Vec::new());
-        for page in column.row_pages().filter(|page| !shelf.has_page(column.page_id(*page))) {
-            let (id, want) = (column.page_id(page), Want::new(0, column.clone(), page, Vec::new()));
-            match want.lacks_huge_page() {
-                true => kept.push((id, shelf.keep_no_rows(id))),
-                false => wants.push(want),
-            }
-        }
-        while !wants.is_empty() {
-            let (mut batch, bytes) = next_wave(wants.iter_mut(), self.fetcher.joining);
-            let mut tab = Tab::new(&|_| Ok(()));
-            let loads = self.read(&mut batch, bytes, Purpose::Warming, &mut tab).await?;
-            kept.extend(join_all(loads).await.into_iter().flatten().flatten());
-            let done = batch.len();
-            wants.drain(..done);
-        }
-        Ok(kept)
     }
 
     /// Finds the page of each of `positions` in each of `leaves`.

@@ -207,6 +207,10 @@ impl PageLoad {
         if self.column.is_wide && bytes <= INLINE_BYTES {
             return self.deliver(stored, &fetcher.shelf, purpose);
         }
+        let _turn = match purpose {
+            Purpose::Warming => Some(wave.warming_turn.lock().await),
+            Purpose::Rows => None,
+        };
         let shelf = fetcher.shelf.clone();
         fetcher
             .limits

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, try_join_all};
 use tokio::runtime::Handle;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::FetchCost;
 use crate::error::{Fault, Parsed, Result};
@@ -141,6 +141,8 @@ pub struct Wave {
     requests: Vec<(Range<u64>, OnceCell<Result<Bytes>>)>,
     /// How often each is sent at once.
     tries: u64,
+    /// Its loads that only warm take turns, so that a file takes at most one core from the queries.
+    pub warming_turn: Mutex<()>,
     _reserved: OwnedSemaphorePermit,
 }
 
@@ -160,6 +162,7 @@ impl Wave {
             limits: limits.clone(),
             requests,
             tries,
+            warming_turn: Mutex::default(),
             _reserved: reserved,
         }
     }
