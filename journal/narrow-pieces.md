@@ -37,3 +37,25 @@ Two clusters of four nodes ran side by side at 50 queries a second, twice for 8 
 
 A full disk took one missed page for every 16 that queries looked up, so one that nearly fits took them all. Each only pushed out another, and packing was then 8% of the profile, against 2% for decoding the missed pages.
 Some of that was still the first copy. It now takes one missed page in 16, whatever the hits. A page that is often missed is the likeliest to be that one. This change was not timed.
+
+## Symbols in place of both compressors
+
+In a fleet's order, neighbouring rows share little, so LZ4 left 94 bytes a row. The disks then lacked room, and the nodes turned to zstd just when they were busiest.
+Each page now has a table of up to 255 *symbols* of up to eight bytes, as in FSST, and one byte stands for each. A piece has nothing to learn, so it holds 2 KiB and not 4.
+
+These are from a prototype on 63,840 rows of the reference table, on a busy machine. Both columns of a pair begin with endings or steps.
+
+| A row of | Bytes with LZ4 | With symbols | Packing ns with LZ4 | With symbols, and their learning |
+|---|---|---|---|---|
+| `notes`, in a fleet's order | 58.1 | 38.3 | 200 to 240 | 160, and 30 |
+| `video_uri` | 13.5 | 9.8 | 47 | 40, and 10 |
+| Seven other columns | 14.5 | 12.4 | 39 | 47, and 55 |
+| All nine, episode after episode | 24.8 | 21.3 | | |
+
+| Option | Verdict |
+|---|---|
+| One table for all pages of a load, which is learnt less often | Not kept. A page's bytes would depend on its load, and the disk fills the gaps of one copy from another |
+| Counting pairs in a hash map, over the whole sample in each round | 1.8 ms for a page of notes, against 0.35 to 0.9 in an array and over a growing part |
+| A sample of 4, 8, 16 or 32 KiB | 39.7, 38.3, 37.0 and 35.3 bytes a note. A page of 1 MiB gets 8 |
+
+A column of one repeated value now shrinks only eightfold, to about 0.2 bytes a row. A page of 16 KiB pays about 1 KB for its table.

@@ -1,31 +1,29 @@
 //! What fetches keep on the cache's disk: pages of narrow columns, cut into pieces that are cheap to
 //! read alone, and the maps of chunks that the indexer did not read.
 //!
-//! A kept object is a block with the length of its directory, the directory, and then the pieces.
+//! A kept object is a block with the length of its directory, the directory, and then the pieces. Its bytes
+//! follow from its page alone, since the disk may mend one copy with parts of another.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use lakepin_blocks::{Block, Cache, ObjectId, ObjectWriter, Reads, Weight, from_bytes, to_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::piece::{Packer, Packing, unpack};
+use super::cutter::Cutter;
+use super::piece::unpack;
+use super::symbols::Symbols;
 use crate::error::{Fault, Parsed};
 use crate::format::{Cells, Codec, Leaf, PageCursor, RowReader, StoredPage};
 use crate::map::ChunkPages;
 use crate::scan::SlicedPages;
 
-/// A piece holds about this many bytes before compression.
-const PIECE_BYTES: usize = 4096;
-const MAX_PIECE_ROWS: usize = 1024;
 /// A page that a dictionary makes longer than this is not cut, but read from its file each time.
 const MAX_COPIED_BYTES: u64 = 16 << 20;
-/// The rows that are read to estimate their size.
-const SAMPLED_ROWS: u32 = 256;
-/// Keeping a page costs about five times what decoding it does, and on a full disk it also pushes out
+/// Keeping a page costs about twice what decoding it does, and on a full disk it also pushes out
 /// another. So that takes one missed page in so many, and most likely one that is often missed.
 const KEPT_ONE_IN: u32 = 16;
 /// A longer copy goes to the disk in parts of this size.
@@ -43,40 +41,35 @@ struct Pieces {
     rows_each: u32,
     /// Where each piece starts and the last one ends.
     bounds: Vec<u32>,
+    symbols: Symbols,
 }
 
 impl Pieces {
-    fn new(rows_each: u32, lengths: impl IntoIterator<Item = usize>) -> Parsed<Self> {
+    fn new(cutter: &Cutter, lengths: impl IntoIterator<Item = usize>) -> Parsed<Self> {
         let (mut bounds, mut end) = (vec![0], 0);
         for len in lengths {
             end += len + Block::OVERHEAD as usize;
             bounds.push(end.try_into().map_err(Fault::malformed)?);
         }
-        Ok(Self { rows_each, bounds })
+        Ok(Self { rows_each: cutter.rows_each, bounds, symbols: cutter.packer.symbols() })
     }
 }
 
 impl Weight for Pieces {
     fn weight(&self) -> usize {
-        self.bounds.weight()
+        self.bounds.weight() + self.symbols.weight()
     }
 }
 
 /// The fetches' view of a node's cache.
 pub struct CacheView {
     pub cache: Arc<dyn Cache>,
-    /// Whether the disk has ever lacked room for what the node owns.
-    pub lacks_room: AtomicBool,
     misses: AtomicU32,
 }
 
 impl CacheView {
     pub fn new(cache: Arc<dyn Cache>) -> Self {
-        Self { cache, lacks_room: AtomicBool::new(false), misses: AtomicU32::new(0) }
-    }
-
-    fn packing(&self) -> Packing {
-        if self.lacks_room.load(Relaxed) { Packing::Tight } else { Packing::Quick }
+        Self { cache, misses: AtomicU32::new(0) }
     }
 
     /// Whether to keep a page that a fetch had to load.
@@ -99,10 +92,9 @@ impl CacheView {
             let mut pages = pages.iter().cloned();
             move || Ok(pages.next())
         };
-        let rows_each = rows_a_piece(leaf, rows, from_start())?;
-        let pieces = cut(leaf, self.packing(), rows, rows_each, from_start());
-        let pieces: Vec<_> = pieces.collect::<Parsed<_>>()?;
-        let directory = Pieces::new(rows_each, pieces.iter().map(Vec::len))?;
+        let mut cutter = Cutter::new(leaf, rows, from_start)?;
+        let pieces: Vec<_> = cutter.cut(from_start()).collect::<Parsed<_>>()?;
+        let directory = Pieces::new(&cutter, pieces.iter().map(Vec::len))?;
         Ok(self.keep(id, &directory, pieces).end)
     }
 
@@ -118,17 +110,18 @@ impl CacheView {
             let mut slices = SlicedPages::new(leaf, codec, pages);
             move || slices.next_slice()
         };
-        let rows_each = rows_a_piece(leaf, rows, from_start())?;
-        let packing = self.packing();
-        let pieces = || cut(leaf, packing, rows, rows_each, from_start());
-        let lengths: Vec<_> = pieces().map(|piece| Ok(piece?.len())).collect::<Parsed<_>>()?;
-        Ok(self.keep(id, &Pieces::new(rows_each, lengths)?, pieces().map_while(Result::ok)).end)
+        let mut cutter = Cutter::new(leaf, rows, from_start)?;
+        let lengths = cutter.cut(from_start()).map(|piece| Ok(piece?.len()));
+        let lengths: Vec<_> = lengths.collect::<Parsed<_>>()?;
+        let directory = Pieces::new(&cutter, lengths)?;
+        Ok(self.keep(id, &directory, cutter.cut(from_start()).map_while(Result::ok)).end)
     }
 
     /// Keeps a directory with no pieces, which misses every row and keeps warming from trying again.
     /// Returns its size.
     pub fn keep_no_rows(&self, id: ObjectId) -> u64 {
-        self.keep(id, &Pieces { rows_each: u32::MAX, bounds: Vec::new() }, []).end
+        let (bounds, symbols) = Default::default();
+        self.keep(id, &Pieces { rows_each: u32::MAX, bounds, symbols }, []).end
     }
 
     /// Whether the disk holds the page `id`.
@@ -139,7 +132,7 @@ impl CacheView {
     /// The ascending `rows` of the page `id`, if it is kept and `reads` has it at hand.
     pub fn rows(&self, reads: &Reads, id: ObjectId, leaf: Leaf, rows: &[u32]) -> Option<Cells> {
         let kept = self.directory::<Pieces>(reads, id)?;
-        let Pieces { rows_each, bounds } = &kept.directory;
+        let Pieces { rows_each, bounds, symbols } = &kept.directory;
         let by_piece = rows.chunk_by(|a, b| a / rows_each == b / rows_each).map(|rows| {
             let index = (rows[0] / rows_each) as usize;
             let &[start, end] = bounds.get(index..index + 2)? else { return None };
@@ -149,7 +142,7 @@ impl CacheView {
         // All pieces are asked for, so that the disk reads them together.
         let (by_piece, mut cells): (Vec<_>, _) = (by_piece.collect(), Cells::default());
         for (rows, packed) in by_piece.into_iter().collect::<Option<Vec<_>>>()? {
-            let piece = unpack(leaf, &packed).ok()?;
+            let piece = unpack(leaf, symbols, &packed).ok()?;
             read_rows(leaf, &[piece], rows.iter().map(|row| row % rows_each), &mut cells).ok()?;
         }
         Some(cells)
@@ -234,36 +227,4 @@ fn read_rows(
 ) -> Parsed<()> {
     let (mut reader, mut pages) = (RowReader::new(leaf), pages.iter().cloned());
     rows.into_iter().try_for_each(|row| reader.read(row..row + 1, out, || Ok(pages.next())))
-}
-
-/// How many of the `rows` of some pages make a piece, to judge by the first.
-fn rows_a_piece(
-    leaf: Leaf,
-    rows: u32,
-    mut next_page: impl FnMut() -> Parsed<Option<PageCursor>>,
-) -> Parsed<u32> {
-    let (mut reader, mut sample, sampled) =
-        (RowReader::new(leaf), Cells::default(), rows.min(SAMPLED_ROWS));
-    (0..sampled).try_for_each(|row| reader.read(row..row + 1, &mut sample, &mut next_page))?;
-    let sampled_bytes = sample.values.len() + sample.runs.len() * 3;
-    let rows_each = PIECE_BYTES * sampled as usize / sampled_bytes.max(1);
-    Ok(rows_each.clamp(1, MAX_PIECE_ROWS) as u32)
-}
-
-/// The `rows` of some pages, in packed pieces.
-fn cut(
-    leaf: Leaf,
-    packing: Packing,
-    rows: u32,
-    rows_each: u32,
-    mut next_page: impl FnMut() -> Parsed<Option<PageCursor>>,
-) -> impl Iterator<Item = Parsed<Vec<u8>>> {
-    let (mut reader, mut piece) = (RowReader::new(leaf), Cells::default());
-    let mut packer = Packer::new(leaf, packing);
-    (0..rows).step_by(rows_each as usize).map(move |start| {
-        piece.runs.clear();
-        piece.values.clear();
-        reader.read(start..rows.min(start + rows_each), &mut piece, &mut next_page)?;
-        packer.pack(&piece)
-    })
 }

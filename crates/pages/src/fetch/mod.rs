@@ -1,16 +1,17 @@
 //! Fetches single rows: from the cache where it can, and the rest in one wave of reads.
 
 mod call;
+mod cutter;
 mod kept;
 mod load;
 mod piece;
 mod sifts;
+mod symbols;
 mod tab;
 mod want;
 mod wave;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::ArrayRef;
 use lakepin_blocks::{Cache, Joining, ObjectId};
@@ -164,11 +165,6 @@ impl Fetcher {
     /// take the room of many short columns, and spare a query no more reads than one of those.
     pub fn short_of_room(self) -> Self {
         Self { warmed_row_bytes: SHORT_ROW_BYTES, ..self }
-    }
-
-    /// Has it and all its clones pack narrow columns more tightly from now on, and more slowly.
-    pub fn note_lack_of_room(&self) {
-        self.shelf.lacks_room.store(true, Relaxed);
     }
 
     /// The same fetcher, whose fetches fail where they would have to read the store.

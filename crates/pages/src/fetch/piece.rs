@@ -1,7 +1,8 @@
 //! How a few neighbouring rows of a narrow column are stored on the cache's disk.
 //!
 //! A piece is too short for a compressor to learn much from it. So each value is first told by how it
-//! differs from the one before, which is little for ids, times and locations.
+//! differs from the one before, which is little for ids, times and locations. That *body* is then coded
+//! by the symbols of its page.
 
 use std::iter::zip;
 
@@ -9,40 +10,42 @@ use bytes::Bytes;
 use lakepin_blocks::varint::put as put_varint;
 use lakepin_blocks::{take_from_bytes, to_bytes};
 
+use super::symbols::{Coder, Symbols};
 use crate::error::{Fault, Parsed, ensure};
 use crate::format::bits::{take, take_prefixed, varint, zigzag};
-use crate::format::{Cells, Codec, Leaf, LevelRun, PageCursor, Physical, Values};
+use crate::format::{Cells, Leaf, LevelRun, PageCursor, Physical, Values};
 
 /// Part of the name of every kept page, since the disk outlives the process.
-pub const LAYOUT: u32 = 3;
-/// A shorter piece is not worth a start of the decompressor.
-const COMPRESSED_FROM_BYTES: usize = 64;
+pub const LAYOUT: u32 = 4;
 
-/// How pieces are compressed.
-#[derive(Clone, Copy)]
-pub enum Packing {
-    /// By LZ4.
-    Quick,
-    /// By zstd. Texts then take a third less room, and four times as long to pack and to read.
-    Tight,
-}
-
-/// Packs one piece after another.
+/// Packs one piece of a page after another.
 pub struct Packer {
     leaf: Leaf,
-    zstd: Option<zstd::bulk::Compressor<'static>>,
+    coder: Option<Coder>,
     body: Vec<u8>,
 }
 
 impl Packer {
-    pub fn new(leaf: Leaf, packing: Packing) -> Self {
-        let zstd = || zstd::bulk::Compressor::new(1).expect("zstd has this level");
-        Self { leaf, zstd: matches!(packing, Packing::Tight).then(zstd), body: Vec::new() }
+    /// One that codes no body.
+    pub fn new(leaf: Leaf) -> Self {
+        Self { leaf, coder: None, body: Vec::new() }
     }
 
-    /// The codec and the length of the runs and the values, and then those.
-    pub fn pack(&mut self, Cells { runs, values }: &Cells) -> Parsed<Vec<u8>> {
-        let Self { leaf, zstd, body } = self;
+    /// One that codes bodies like this `sample`, if that saves room.
+    pub fn learning(self, sample: &[u8]) -> Self {
+        let mut coder = Coder::learn(sample);
+        let saves_room = is_shorter(coder.code(sample), sample);
+        Self { coder: saves_room.then_some(coder), ..self }
+    }
+
+    /// What it takes to unpack its pieces.
+    pub fn symbols(&self) -> Symbols {
+        self.coder.as_ref().map(Coder::symbols).unwrap_or_default()
+    }
+
+    /// The runs and the length of the values, and then those.
+    pub fn body(&mut self, Cells { runs, values }: &Cells) -> Parsed<&[u8]> {
+        let Self { leaf, body, .. } = self;
         body.clear();
         body.extend(to_bytes(&(runs, values.len())));
         match leaf.physical {
@@ -51,25 +54,34 @@ impl Packer {
             Physical::Bytes => put_endings(values, body)?,
             _ => body.extend_from_slice(values),
         }
-        let packed = |codec: Codec, bytes: &[u8]| [&to_bytes(&(codec, body.len())), bytes].concat();
-        if body.len() >= COMPRESSED_FROM_BYTES {
-            let (codec, compressed) = match zstd {
-                Some(zstd) => (Codec::Zstd, zstd.compress(body).map_err(Fault::malformed)?),
-                None => (Codec::Lz4Raw, lz4_flex::compress(body)),
-            };
-            if compressed.len() < body.len() - body.len() / 8 {
-                return Ok(packed(codec, &compressed));
-            }
-        }
-        Ok(packed(Codec::None, body))
+        Ok(body)
+    }
+
+    /// The length of the body and its codes, or else zero and the body.
+    pub fn pack(&mut self, cells: &Cells) -> Parsed<Vec<u8>> {
+        self.body(cells)?;
+        let Self { coder, body, .. } = self;
+        let codes = coder.as_mut().map(|it| it.code(body)).filter(|codes| is_shorter(codes, body));
+        let (len, bytes) = codes.map_or((0, &body[..]), |codes| (body.len(), codes));
+        let mut packed = Vec::with_capacity(size_of::<u64>() + bytes.len());
+        put_varint(&mut packed, len as u64);
+        packed.extend_from_slice(bytes);
+        Ok(packed)
     }
 }
 
-/// The rows of a `packed` piece.
-pub fn unpack(leaf: Leaf, packed: &Bytes) -> Parsed<PageCursor> {
-    let ((codec, len), rest): ((Codec, usize), _) =
-        take_from_bytes(packed).map_err(Fault::malformed)?;
-    let body = codec.decompress(packed.slice_ref(rest), len)?;
+/// Whether it is so by enough to repay expanding them.
+fn is_shorter(codes: &[u8], body: &[u8]) -> bool {
+    codes.len() < body.len() - body.len() / 8
+}
+
+/// The rows of a `packed` piece of the page that has these `symbols`.
+pub fn unpack(leaf: Leaf, symbols: &Symbols, packed: &Bytes) -> Parsed<PageCursor> {
+    let mut rest = &packed[..];
+    let body = match varint(&mut rest)? as usize {
+        0 => packed.slice_ref(rest),
+        len => symbols.expand(rest, len).ok_or_else(Fault::truncated)?.into(),
+    };
     let ((runs, len), rest): ((Vec<LevelRun>, usize), _) =
         take_from_bytes(&body).map_err(Fault::malformed)?;
     let plain = match leaf.physical {
@@ -142,7 +154,7 @@ mod tests {
     use super::*;
     use crate::format::{Meaning, RowReader};
 
-    /// Checks that the `values` come back, and returns their size in the larger packing.
+    /// Checks that the `values` come back, and returns their size once coded.
     fn round_trip(physical: Physical, values: Vec<Vec<u8>>) -> usize {
         let leaf = Leaf { physical, meaning: Meaning::Plain, max_repetition: 0, max_definition: 0 };
         let prefixed = |value: &Vec<u8>| match physical {
@@ -152,14 +164,16 @@ mod tests {
         let count = values.len() as u32;
         let runs = vec![LevelRun { repetition: 0, definition: 0, count }];
         let cells = Cells { runs, values: values.iter().flat_map(prefixed).collect() };
-        let size = |packing| {
-            let packed = Bytes::from(Packer::new(leaf, packing).pack(&cells).unwrap());
-            let (mut piece, mut read) = (Some(unpack(leaf, &packed).unwrap()), Cells::default());
+        let size = |mut packer: Packer| {
+            let packed = Bytes::from(packer.pack(&cells).unwrap());
+            let mut piece = Some(unpack(leaf, &packer.symbols(), &packed).unwrap());
+            let mut read = Cells::default();
             RowReader::new(leaf).read(0..count, &mut read, || Ok(piece.take())).unwrap();
             assert_eq!(read, cells);
             packed.len()
         };
-        size(Packing::Quick).max(size(Packing::Tight))
+        let sample = Packer::new(leaf).body(&cells).unwrap().to_vec();
+        size(Packer::new(leaf)).min(size(Packer::new(leaf).learning(&sample)))
     }
 
     #[test]
@@ -186,7 +200,7 @@ mod tests {
     #[test]
     fn steady_times_and_numbered_locations_take_little_room() {
         let time = |row: i64| (1_767_000_000_000_000 + 33_333 * row).to_le_bytes().to_vec();
-        assert!(round_trip(Physical::Int64, (0..512).map(time).collect()) < 64);
+        assert!(round_trip(Physical::Int64, (0..512).map(time).collect()) < 512 * 3 / 5);
         let location = |row| format!("s3://videos/episode-44833.mp4#frame={row}").into_bytes();
         assert!(round_trip(Physical::Bytes, (0..80).map(location).collect()) < 3 * 80);
     }

@@ -50,7 +50,8 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     let (_, map) = file.scan(hits.0, None).await.unwrap();
     let cache = Arc::<UnboundedCache>::default();
     let fetcher = Fetcher::new(cache.clone());
-    assert!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost.bytes < 100_000);
+    let warming = fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost;
+    assert!(warming.bytes < 100_000 && warming.waves == 1, "{warming:?}");
     assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost, FetchCost::default());
     assert_eq!(
         file.check_fetch(&fetcher, &map, narrow, &[0, 7, 1999, 2000, 2999]).await,
@@ -104,22 +105,21 @@ async fn a_long_text_is_warmed_only_where_there_is_room() {
 }
 
 #[tokio::test]
-async fn texts_take_less_room_once_that_is_lacking() {
+async fn texts_take_less_room_than_a_piece_alone_could_learn_to_save() {
     let rng = &mut Rng::with_seed(0);
-    let texts = (0..ROWS).map(|_| (0..40).map(|_| rng.digit(10)).collect::<String>());
+    let word = |rng: &mut Rng| String::from_iter((0..6).map(|_| rng.lowercase())) + " ";
+    let words = Vec::from_iter((0..60).map(|_| word(rng)));
+    let texts = (0..ROWS).map(|_| String::from_iter((0..20).map(|_| &*words[rng.usize(..60)])));
     let (schema, batch) = table(vec![Arc::new(StringArray::from_iter_values(texts)) as ArrayRef]);
-    let file = TestFile::write(&batch, small_pages(false)).await;
+    let file = TestFile::write(&batch, Default::default()).await;
     let texts = (&every_field(&schema), batch.columns());
     let (_, map) = file.scan(texts.0, None).await.unwrap();
-    let [roomy, cramped] = [(); 2].map(|()| Fetcher::new(Arc::<UnboundedCache>::default()));
-    cramped.clone().note_lack_of_room();
-    let mut sizes = Vec::new();
-    for fetcher in [roomy, cramped] {
-        let pages = fetcher.warm(file.mapped(&map), texts.0).await.unwrap().pages;
-        sizes.push(pages.iter().map(|(_, bytes)| bytes).sum::<u64>());
-        assert_eq!(file.check_fetch(&fetcher, &map, texts, &[0, 2999]).await, FetchCost::default());
-    }
-    assert!(3 * sizes[1] < 2 * sizes[0], "{sizes:?}");
+    let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
+    let pages = fetcher.warm(file.mapped(&map), texts.0).await.unwrap().pages;
+    assert_eq!(file.check_fetch(&fetcher, &map, texts, &[0, 2999]).await, FetchCost::default());
+    // LZ4 takes three bytes a word.
+    let bytes: u64 = pages.iter().map(|(_, bytes)| bytes).sum();
+    assert!(bytes < 2 * 20 * ROWS as u64, "{bytes}");
 }
 
 #[tokio::test]

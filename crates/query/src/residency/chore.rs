@@ -51,7 +51,7 @@ pub struct Copied {
 /// share each page's load.
 pub struct Fetchers {
     /// That of the light queries.
-    pub prompt: Fetcher,
+    prompt: Fetcher,
     patient: Fetcher,
 }
 

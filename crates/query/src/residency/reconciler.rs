@@ -128,9 +128,6 @@ impl Reconciler {
         let with_disk = self.tables.iter_mut().filter(|_| budgets.disk > 0);
         let lacking: u64 = with_disk.map(|table| table.note_lack(&wants, &grants)).sum();
         metrics::gauge!("lakepin_lacking_disk_bytes").set(lacking as f64);
-        if lacking > 0 {
-            self.fetchers.prompt.note_lack_of_room();
-        }
         let (disk_room, mut grants) =
             (room_left(&wants, &grants, budgets.disk), grants.into_iter());
         let parts = wants.iter().zip(grants.clone()).filter(|(it, _)| it.holding == Holding::Part);
