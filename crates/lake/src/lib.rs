@@ -35,7 +35,7 @@ pub use risks::Risk;
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,
     FileSums, FilesOutline, Inventory, InventoryItem, KeyRanges, LiveFile, Manifest,
-    ManifestEntries, ManifestListing, ManifestOutline, Slot, SlotSums, Slots, StoredSlots, Weight,
-    key_of,
+    ManifestEntries, ManifestListing, ManifestOutline, Moment, Slot, SlotSums, Slots, StoredSlots,
+    Weight, key_of,
 };
 pub use table::{Table, home_of_file};

@@ -87,6 +87,7 @@ fn roots_and_file_lists() {
         partition: 7,
         added_by: Some(1),
         deletes: Vec::new(),
+        moment: Default::default(),
     };
     let file = FileEntry { file, page_map: PageMapRef::pack(&[(object.id, "map".into())]).0[0] };
     let (list, stored) = segment.list_files(vec![(file.clone(), 8); 3]);

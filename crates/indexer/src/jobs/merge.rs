@@ -45,7 +45,7 @@ impl Merge {
             try_join_all(self.inputs.iter().map(|input| context.site.files_of(input))),
         )?;
         let layouts = self.inputs.iter().map(|input| SegmentLayout::read(&reads, input));
-        let (layouts, listed): (Vec<_>, _) = (layouts.try_collect()?, lists.concat());
+        let layouts: Vec<_> = layouts.try_collect()?;
         drop(reads);
         if self.may_join(context, &layouts) {
             let segments = try_join_all(self.inputs.iter().map(|it| context.open(it))).await?;
@@ -55,10 +55,10 @@ impl Merge {
                     && segment.vectors().all(VectorPart::has_full_cells)
             };
             if let Some(join) = Join::of(&segments).filter(|_| segments.iter().all(is_done)) {
-                return self.join(context, &join, &layouts, listed).await;
+                return self.join(context, &join, &layouts, lists.concat()).await;
             }
         }
-        rebuild(context, layouts, listed).await
+        rebuild(context, layouts, lists).await
     }
 
     /// Whether nothing speaks against a join that can be told without the segments' headers.
@@ -129,11 +129,11 @@ impl Merge {
     }
 }
 
-/// Indexes the live rows of `layouts` again, which lie in the `listed` files.
+/// Indexes the live rows of `layouts` again, which lie in the files of these `lists`.
 async fn rebuild(
     context: &Context<'_>,
     layouts: Vec<SegmentLayout>,
-    mut listed: Vec<FileEntry>,
+    mut lists: Vec<Vec<FileEntry>>,
 ) -> Result<SegmentEntry> {
     let mut positions: BTreeMap<Arc<str>, RoaringTreemap> = BTreeMap::new();
     for layout in layouts {
@@ -141,9 +141,11 @@ async fn rebuild(
             *positions.entry(file.clone()).or_default() |= live;
         }
     }
-    listed.sort_by_key(|it| (it.file.facts.sequence_number, it.file.location.clone()));
+    // Lists do not say when a file's rows are from, but the files of one segment are neighbours in time.
+    lists.iter_mut().for_each(|list| list.sort_by(|a, b| a.file.by_age(&b.file)));
+    lists.sort_by_key(|list| list.first().map(|it| it.file.facts.sequence_number));
     let (mut pieces, mut files) = (Vec::new(), Vec::new());
-    for entry in listed {
+    for entry in lists.into_iter().flatten() {
         let live = positions.remove(&entry.file.location).filter(|live| !live.is_empty());
         let Some(live) = live else { continue };
         files.push((entry.clone(), live.len()));

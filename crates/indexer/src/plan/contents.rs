@@ -365,7 +365,7 @@ mod tests {
     use crate::plan::roster::tests::segment;
 
     fn file(location: char) -> LiveFile {
-        let (facts, partition, added_by, deletes) = Default::default();
+        let (facts, partition, added_by, deletes, moment) = Default::default();
         LiveFile {
             location: location.to_string().into(),
             size: 99,
@@ -374,6 +374,7 @@ mod tests {
             partition,
             added_by,
             deletes,
+            moment,
         }
     }
 

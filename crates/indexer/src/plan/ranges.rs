@@ -26,7 +26,7 @@ pub struct FileRange {
     pub rows: u64,
 }
 
-/// The files of a manifest that start in a `share` of it, if they are laid end to end over its `cost`.
+/// The files of a manifest that start in a `share` of it, if they are laid end to end by age over its `cost`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct ManifestShare {
     manifest: Manifest,
@@ -45,7 +45,8 @@ impl FileRange {
         let (least_cost, usual) = (most_rows.div_ceil(most_files), most_rows.div_ceil(2));
         let cost = |extent: &FilesOutline| extent.rows.max(extent.files.saturating_mul(least_cost));
         let filled = manifests.iter().filter(|(_, extent)| extent.files > 0);
-        let manifests = filled.sorted_by_key(|(manifest, _)| manifest.order()).collect_vec();
+        // Those of one commit stay in their writer's order.
+        let manifests = filled.sorted_by_key(|(manifest, _)| manifest.order().0).collect_vec();
         let goes_on = |(manifest, extent): &(&Manifest, &FilesOutline)| {
             manifest.digest() as u64 % (TASKS_A_STRETCH * usual) >= cost(extent)
         };
@@ -82,14 +83,15 @@ impl FileRange {
         wanted: impl Fn(&Bounds) -> bool,
     ) -> Result<Vec<LiveFile>> {
         let read = async |part: &ManifestShare| {
-            let files = table.entries_once(&part.manifest).await?.files;
+            let mut files = table.entries_once(&part.manifest).await?.files;
+            files.sort_by(|a, b| a.0.by_age(&b.0));
             let costs = files.iter().map(|(file, _)| file.rows.max(self.least_cost)).collect_vec();
             let own = part.among(&costs).filter(|at| wanted(&files[*at].1));
             Result::Ok(own.map(|at| LiveFile::clone(&files[at].0)).collect_vec())
         };
         let parts = stream::iter(&self.parts).map(read).buffered(PARALLEL_MANIFESTS);
         let mut files = parts.try_concat().await?;
-        files.sort_by_cached_key(|file| (file.facts.sequence_number, file.location.clone()));
+        files.sort_by(|a, b| a.by_age(b));
         Ok(files)
     }
 }

@@ -42,10 +42,10 @@ pub(super) struct BoundsReader(HashMap<i32, BoundType>);
 impl BoundsReader {
     /// Without a `schema`, it goes by the types on which all those of the `table` agree. Each snapshot
     /// that lists the manifest reads its files by one of them.
-    pub fn new(schema: Option<&str>, table: &TableMetadata) -> Self {
+    pub fn new(schema: Option<&Json>, table: &TableMetadata) -> Self {
         let mut reader = Self([(FILE_PATH, BoundType::Text)].into());
-        match schema.and_then(|json| serde_json::from_str(json).ok()) {
-            Some(schema) => reader.add_fields(&schema),
+        match schema {
+            Some(schema) => reader.add_fields(schema),
             None => reader.add_undisputed_fields(table),
         }
         reader

@@ -103,8 +103,7 @@ impl Diff {
             }
         }
         // Oldest first, so that later commits do not change how earlier files are cut into tasks.
-        let age = |file: &LiveFile| (file.facts.sequence_number, file.location.clone());
-        diff.added.sort_by_cached_key(age);
+        diff.added.sort_by(|a, b| a.by_age(b));
         diff.doubtful.sort_by(|a, b| a.location.cmp(&b.location));
         diff.shrunk.sort_by(|a, b| a.location.cmp(&b.location));
         diff.new_equalities = new_wide().filter(|it| it.key_fields().is_some()).cloned().collect();

@@ -9,6 +9,7 @@ use lakepin_blocks::to_bytes;
 use lakepin_pages::{Constant, FileFacts};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::age::MomentReader;
 use super::avro::{AvroRecord, AvroResult, PartitionTypes, parse, property, records};
 use super::bounds::{Bounds, BoundsReader};
 use super::list::{ENCRYPTED, Manifest};
@@ -94,11 +95,13 @@ fn live_entries(
         None => property(avro, "partition-spec-id")?.map_or(Ok(0), |id| id.parse())?,
     };
     let spec = table.partition_spec_by_id(spec_id).ok_or("the table lacks its partition spec")?;
+    let schema = property(avro, "schema")?.and_then(|json| serde_json::from_str(&json).ok());
     let mut reader = EntryReader {
         listed,
         spec,
         partition_types: PartitionTypes::of(avro)?,
-        bounds: BoundsReader::new(property(avro, "schema")?.as_deref(), table),
+        bounds: BoundsReader::new(schema.as_ref(), table),
+        moments: MomentReader::new(schema.as_ref()),
         next_row_id: listed.first_row_id,
     };
     let mut entries = ManifestEntries::default();
@@ -127,6 +130,7 @@ struct EntryReader<'a> {
     spec: &'a PartitionSpec,
     partition_types: PartitionTypes,
     bounds: BoundsReader,
+    moments: MomentReader,
     next_row_id: Option<i64>,
 }
 
@@ -154,8 +158,10 @@ impl EntryReader<'_> {
             let first_row_id = self.first_row_id(file.integer("first_row_id"), rows);
             let constants = self.constants(partition);
             let facts = FileFacts { constants, first_row_id, sequence_number };
-            let (partition, deletes) = (partition_hash, Vec::new());
-            let file = LiveFile { location, size, rows, facts, partition, added_by, deletes };
+            let (partition, deletes, moment) =
+                (partition_hash, Vec::new(), self.moments.read(file));
+            let file =
+                LiveFile { location, size, rows, facts, partition, added_by, deletes, moment };
             to.digest = to.digest.wrapping_add(file.digest());
             to.files.push((Arc::new(file), bounds));
             return Ok(());

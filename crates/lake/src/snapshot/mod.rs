@@ -1,5 +1,6 @@
 //! What a snapshot holds: its data files, and the rows that are deleted from them.
 
+mod age;
 mod avro;
 mod bounds;
 mod diff;
@@ -25,6 +26,7 @@ use lakepin_pages::FileFacts;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
+pub use self::age::Moment;
 pub use self::bounds::Bounds;
 pub use self::diff::Diff;
 pub use self::inventory::{Differing, FileSums, Inventory, InventoryItem, SlotSums, StoredSlots};
@@ -60,12 +62,15 @@ pub struct LiveFile {
     pub added_by: Option<i64>,
     /// The delete files that may remove rows from it, in the order of [`DeleteFile`].
     pub deletes: Vec<Arc<DeleteFile>>,
+    /// It is known only where the file was read from its manifest.
+    #[serde(skip)]
+    pub moment: Moment,
 }
 
 impl LiveFile {
     /// A hash of all that its manifest says of it. Its deletes do not count.
     pub fn digest(&self) -> u128 {
-        let Self { location, size, rows, facts, partition, added_by, deletes: _ } = self;
+        let Self { location, size, rows, facts, partition, added_by, deletes: _, moment: _ } = self;
         stored_digest(&(location, size, rows, facts, partition), *added_by)
     }
 

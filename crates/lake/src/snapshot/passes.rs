@@ -90,7 +90,7 @@ impl Table {
         {
             return Err(listed_twice(&twice.location));
         }
-        files.sort_by_key(|file| file.facts.sequence_number);
+        files.sort_by(|a, b| a.by_age(b));
         Ok(files)
     }
 

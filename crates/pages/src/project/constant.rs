@@ -35,10 +35,10 @@ impl FileFacts {
 }
 
 /// A primitive value. The type of its field gives it meaning, so it survives a promotion.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Constant(ConstantValue);
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum ConstantValue {
     Boolean(bool),
     Int(i32),

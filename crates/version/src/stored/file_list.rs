@@ -169,6 +169,7 @@ impl From<Format4Entry> for FileEntry {
                 partition,
                 added_by,
                 deletes: Vec::new(),
+                moment: Default::default(),
             },
             page_map: PageMapRef { id: page_map.id, pack: page_map, block: page_map.header },
         }

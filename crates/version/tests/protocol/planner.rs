@@ -143,6 +143,7 @@ async fn run_task(store: &IndexStore) -> Result<SegmentEntry> {
         facts: FileFacts::default(),
         partition: 0,
         added_by: None,
+        moment: Default::default(),
     };
     let mut entry = SegmentEntry::new(segment, segment, segment, 1);
     store.keep(entry.list_files(vec![(FileEntry::new(&file, maps[0]), 1)])).await?;
