@@ -329,6 +329,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W600](W600-clips-by-example-stop-early.md): Clips by example stopped early
 - [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred (**open**)
 - [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene (**open**)
+- [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size (**open**)
 - [H730](H730-clips-by-example-are-slow.md): Clips by example are slow (**open**)
 - [H790](H790-files-in-the-order-of-their-names.md): A fleet's files were indexed in the order of their names
 
@@ -386,7 +387,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W603](W603-since-counts-its-example.md): `since` counted the example as an earlier match
 - [W605](W605-edges-on-doubles.md): Windows lost an edge frame on computed times
 - [W780](W780-since-and-a-changed-example.md): `since` searched the earlier snapshot with the example's present vector
-- [H620](H620-uncharged-values-abort-a-node.md): Uncharged values abort a node (**open**)
+- [H620](H620-uncharged-values-abort-a-node.md): Uncharged values abort a node
 - [H625](H625-work-past-the-deadline.md): Work and waits went on past the deadline
 - [H635](H635-since-compares-the-whole-table.md): After an alter or a large merge, `since` compared the whole table
 - [B652](B652-aggregates-over-joins-are-refused.md): Aggregates over joins are refused
@@ -394,7 +395,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B657](B657-every-node-checks-a-joins-keys.md): Every node checks a joins keys (**open**)
 - [B750](B750-a-sound-file-was-called-corrupt.md): A sound file was called corrupt
 - [B766](B766-errors-without-a-stage-or-position.md): Errors that name no stage or position (**open**)
-- [H783](H783-repeated-aggregates-of-joins.md): Repeated aggregates of joined columns are slow (**open**)
+- [H783](H783-repeated-aggregates-of-joins.md): Repeated aggregates of joined columns are slow
 
 ## Repeats
 
