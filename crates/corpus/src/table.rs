@@ -13,6 +13,7 @@ use crate::random::{Rng, Seed};
 pub const FRAMES: usize = 200;
 
 type Frames = Box<dyn Fn(usize) -> Vec<f32> + Sync>;
+type SomeFrames = Box<dyn Fn(usize, &mut dyn Iterator<Item = usize>, &mut Vec<f32>) + Sync>;
 type MakeQuery = Box<dyn Fn(&CorpusTable, &mut Rng) -> CorpusQuery + Sync>;
 
 /// What a table is made from.
@@ -42,6 +43,8 @@ pub struct CorpusTable {
     /// Each episode's first row, and then the number of rows.
     starts: Vec<usize>,
     frames: Frames,
+    /// Appends some rows of an episode, by their places in it, if the table can make those without the others.
+    pub some_frames: Option<SomeFrames>,
     /// The episodes, if they are kept.
     kept: Vec<Vec<f32>>,
     /// Each episode's value of the column `class`.
@@ -84,6 +87,7 @@ impl CorpusTable {
             world: World::new(size.seed.0, 1, VectorModel::Gaussian),
             starts,
             frames: Box::new(frames),
+            some_frames: None,
             kept: Vec::new(),
             class: Box::new(|_| 0),
             late: None,
@@ -103,7 +107,7 @@ impl CorpusTable {
             change(episode, &mut seed.of(name, episode), &mut rows);
             rows
         });
-        Self { frames, ..self }
+        Self { frames, some_frames: None, ..self }
     }
 
     /// The same for each row.
@@ -128,10 +132,11 @@ impl CorpusTable {
         self
     }
 
-    /// Keeps all rows in memory, for a reader that jumps between the episodes.
+    /// Keeps all rows in memory, for a reader that jumps between the episodes, unless it can make single ones.
     pub fn keep_rows(&mut self) {
-        let frames = &self.frames;
-        self.kept = (0..self.episodes()).into_par_iter().map(frames).collect();
+        if self.some_frames.is_none() {
+            self.kept = (0..self.episodes()).into_par_iter().map(&self.frames).collect();
+        }
     }
 
     pub fn episodes(&self) -> usize {
@@ -168,7 +173,12 @@ impl CorpusTable {
         let dimensions = self.size.dimensions;
         let mut values = Vec::with_capacity(rows.len() * dimensions);
         for (episode, rows) in self.runs(rows) {
-            let (frames, first) = (self.frames(episode), self.starts[episode]);
+            let first = self.starts[episode];
+            if let Some(append) = &self.some_frames {
+                append(episode, &mut rows.iter().map(|row| row - first), &mut values);
+                continue;
+            }
+            let frames = self.frames(episode);
             for row in rows {
                 values.extend_from_slice(&frames[(row - first) * dimensions..][..dimensions]);
             }

@@ -1,5 +1,7 @@
 //! The sandbox's table, with the reference mix.
 
+use std::sync::Arc;
+
 use clap::ValueEnum;
 use lakepin_sandbox::mix::QueryKind;
 use lakepin_sandbox::world::{VectorModel, World};
@@ -9,17 +11,25 @@ use crate::query::{CorpusQuery, Distinct};
 use crate::table::{CorpusTable, TableSize};
 
 pub fn frames(size: TableSize, vectors: VectorModel) -> CorpusTable {
-    let [world, embedder] = [(); 2].map(|()| World::new(size.seed.0, size.dimensions, vectors));
-    let frames = move |number| {
+    let new_world = || World::new(size.seed.0, size.dimensions, vectors);
+    let (world, embedder) = (new_world(), Arc::new(new_world()));
+    let append = move |number, places: &mut dyn Iterator<Item = usize>, rows: &mut Vec<f32>| {
         let episode = episode_of(&embedder, number);
-        let mut rows = vec![0.0; episode.frames.clone().count() * size.dimensions];
-        for (frame, row) in episode.frames.clone().zip(rows.chunks_mut(size.dimensions)) {
-            embedder.embed(&episode, frame, row);
+        for frame in places.map_while(|place| episode.frames.clone().nth(place)) {
+            let start = rows.len();
+            rows.resize(start + size.dimensions, 0.0);
+            embedder.embed(&episode, frame, &mut rows[start..]);
         }
+    };
+    let some_frames = Box::new(append.clone());
+    let frames = move |number| {
+        let mut rows = Vec::new();
+        append(number, &mut (0..), &mut rows);
         rows
     };
     let mut table =
         CorpusTable::uneven(size, |number| episode_of(&world, number).frames.count(), frames);
+    table.some_frames = Some(some_frames);
     table.world = world;
     table
 }
