@@ -23,6 +23,8 @@ use crate::{
 const READ_COST_BYTES: u64 = 8 << 10;
 /// No more hints wait to be weighed, which bounds their memory.
 const MOST_HINTS: usize = 4096;
+/// A read of the disk costs more than asking the page cache so many times in vain.
+const TRIES_A_READ: usize = 4;
 
 /// Hands out the blocks that need no wait, and remembers the others for the next wave.
 ///
@@ -38,6 +40,8 @@ pub struct Reads {
     on_disk: Mutex<Vec<(ObjectId, Block)>>,
     /// Those that waves of the disk have brought.
     bytes_from_disk: AtomicUsize,
+    /// How many more hints for the disk may be sought in the page cache in vain. Each that is found there earns more.
+    tries_left: AtomicUsize,
     damaged: OnceLock<ObjectId>,
 }
 
@@ -51,6 +55,7 @@ impl Reads {
             hinted: Mutex::default(),
             on_disk: Mutex::default(),
             bytes_from_disk: AtomicUsize::new(0),
+            tries_left: AtomicUsize::new(TRIES_A_READ),
             damaged: OnceLock::new(),
         }
     }
@@ -79,15 +84,20 @@ impl Reads {
         if let Some(stored) = self.fetched(object, block.range()) {
             return verified(stored).inspect_err(|_| self.blame(object));
         }
-        if let Some(stored) = self.cache.stored(object, block.range()) {
-            match verified(stored) {
-                Ok(stored) => return Ok(stored),
-                Err(_) => self.cache.forget_stored(object, block.range()),
-            }
+        if let Some(stored) = self.ready(object, block) {
+            return Ok(stored);
         }
         let is_held = self.cache.holds(object, block.range());
         if is_held { &self.on_disk } else { &self.wanted }.lock().push((object, block));
         Err(Error::Pending)
+    }
+
+    /// A block with its checksum, if the disk has it ready and sound.
+    fn ready(&self, object: ObjectId, block: Block) -> Option<Bytes> {
+        let stored = self.cache.stored(object, block.range())?;
+        let checked = block.check(object, &stored);
+        checked.inspect_err(|_| self.cache.forget_stored(object, block.range())).ok()?;
+        Some(stored)
     }
 
     /// [`Reads::bytes`] of each of some ascending `blocks`. If they lie close, one read gets them all.
@@ -173,14 +183,24 @@ impl Reads {
         self.wanted.lock().append(&mut hinted);
     }
 
-    /// Adds a block to the disk's next wave, if one is due, and tells whether that took it.
+    /// Has a block at hand after the disk's next wave, if one is due, and tells whether it took that on.
+    ///
+    /// Most waves pass the page cache by, so what that has is read at once.
     pub fn hint_disk(&self, object: ObjectId, block: Block) -> bool {
-        let mut on_disk = self.on_disk.lock();
-        let is_taken = !on_disk.is_empty()
-            && self.fetched(object, block.range()).is_none()
-            && self.cache.holds(object, block.range());
-        on_disk.extend(is_taken.then_some((object, block)));
-        is_taken
+        if !self.awaits_disk() || self.fetched(object, block.range()).is_some() {
+            return false;
+        }
+        if self.tries_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+            && let Some(stored) = self.ready(object, block)
+        {
+            self.tries_left.fetch_add(TRIES_A_READ, Relaxed);
+            self.bytes_from_disk.fetch_add(stored.len(), Relaxed);
+            self.supply(object, block.offset, stored);
+            return true;
+        }
+        let is_held = self.cache.holds(object, block.range());
+        self.on_disk.lock().extend(is_held.then_some((object, block)));
+        is_held
     }
 
     /// The ranges to fetch after a computation returned [`Error::Pending`]: what was missed or

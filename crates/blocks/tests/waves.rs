@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use lakepin_blocks::{
     Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectWriter, Reads, UnboundedCache, Wave,
     all, run_in_memory,
@@ -191,6 +192,61 @@ fn a_slow_disk_is_read_before_the_store_is_asked_for_what_it_lacks_or_has_damage
         let of_held = waves.iter().flatten().filter(|(object, _)| *object == held);
         assert!(of_held.map(|it| it.1.clone()).eq(is_damaged.then(|| blocks[1].range())));
         assert_eq!(reads.damaged(), None);
+    }
+}
+
+/// A disk that holds an object, and has only some of its blocks ready.
+struct PartlyReady {
+    bytes: Bytes,
+    ready: Vec<Block>,
+    tries: Mutex<usize>,
+    waves: Mutex<Vec<Wave>>,
+}
+
+impl Cache for PartlyReady {
+    fn value(&self, _: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
+        None
+    }
+
+    fn keep_value(&self, _: CacheKey, _: Arc<dyn Any + Send + Sync>, _: usize) {}
+
+    fn stored(&self, _: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        *self.tries.lock() += 1;
+        self.ready.iter().any(|it| it.range() == range).then(|| slice(&self.bytes, range))
+    }
+
+    fn read_stored(&self, wave: Wave) -> BoxFuture<'_, Vec<Option<Bytes>>> {
+        let read = wave.iter().map(|(_, range)| Some(slice(&self.bytes, range.clone()))).collect();
+        self.waves.lock().push(wave);
+        Box::pin(ready(read))
+    }
+
+    fn holds(&self, _: ObjectId, _: Range<u64>) -> bool {
+        true
+    }
+
+    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
+
+    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
+}
+
+#[test]
+fn a_disks_wave_leaves_out_what_is_ready_and_a_cold_disk_is_hardly_asked() {
+    let (id, blocks, bytes) = object_of([10; 60]);
+    for (ready_one_in, in_wave, most_tries) in [(1, 1, 60), (2, 31, 60), (100, 60, 5)] {
+        let is_ready = |place: &usize| place.is_multiple_of(ready_one_in);
+        let ready = (1..60).filter(is_ready).map(|place| blocks[place]).collect();
+        let (tries, waves) = Default::default();
+        let disk = Arc::new(PartlyReady { bytes: bytes.clone(), ready, tries, waves });
+        let reads = Reads::new(disk.clone());
+        assert_eq!(reads.bytes(id, blocks[0]), Err(Error::Pending));
+        assert!(blocks[1..].iter().all(|block| reads.hint_disk(id, *block)));
+        assert_eq!(reads.read_disk().now_or_never(), Some(true));
+        for (byte, block) in (0..).zip(&blocks) {
+            assert_eq!(reads.bytes(id, *block).unwrap(), vec![byte; 10]);
+        }
+        assert_eq!(disk.waves.lock().concat().len(), in_wave);
+        assert!(*disk.tries.lock() <= most_tries);
     }
 }
 
