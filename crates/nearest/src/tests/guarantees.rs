@@ -122,6 +122,42 @@ fn a_cold_scan_takes_one_wave_that_names_its_rows_and_agrees_with_a_warm_one() {
 }
 
 #[test]
+fn a_scan_that_waits_for_the_disk_scores_each_row_once_and_agrees_with_a_warm_one() {
+    let mut rng = Rng::with_seed(18);
+    for metric in METRICS {
+        let table = Table::new(metric, &awkward(&mut rng, 1, 20_000, 64), 5_000);
+        let disk = || table.objects().into_iter().collect::<foldhash::HashMap<_, _>>().into();
+        let slow = Arc::new(UnboundedCache { disk: disk(), is_slow: true, ..Default::default() });
+        let group_of = |scope: usize, row: u32| (u64::from(row) + scope as u64) % 300;
+        for round in 0..30 {
+            let share = *rng.choice(&[1.0, 0.1, 0.01]).unwrap();
+            let (query, matches) = (bell(&mut rng, 64, 1.0), table.filter(|_| rng.f32() < share));
+            let request = table.ask(&query, *rng.choice(&[1, 10, 200]).unwrap()).request;
+            let address = |row: &u32| Address { file: "".into(), position: (*row).into() };
+            let segments = Segments {
+                scopes: &table.scopes(&matches),
+                group_of: rng.bool().then_some(&group_of),
+                addresses_of: &|_, rows| Ok(rows.iter().map(address).collect()),
+                will_need: &|_, _| {},
+            };
+            let (warm, whole) = (Reads::of_objects(table.objects()), &ScanRound::ScanAll);
+            let (mut found, mut passes) = segments.begin(&warm, &request, whole).unwrap();
+            if rng.bool() {
+                slow.memory.write().clear();
+            }
+            let reads = Reads::new(slow.clone());
+            let scan = || ready(segments.scan(&reads, &request, whole, &mut passes[0]));
+            let waited = reads.run(scan, |_| ready(Err(Error::Pending))).now_or_never().unwrap();
+            found.add(waited.unwrap(), &mut request.clone());
+            let expected = segments.run(&warm, &request, whole).unwrap();
+            assert_eq!(found.candidates, expected.candidates, "{metric}, round {round}");
+            let rows: u32 = matches.iter().map(RowSet::len).sum();
+            assert!(found.scored.rows <= rows.into(), "{metric}, round {round}");
+        }
+    }
+}
+
+#[test]
 fn a_handful_of_far_matches_are_all_found() {
     let mut rng = Rng::with_seed(5);
     let mut rows = walks(&mut rng, 10_000, 32);

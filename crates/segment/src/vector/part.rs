@@ -267,7 +267,7 @@ impl VectorPart {
     /// The rows of some of its `cells`, which are in ascending order.
     pub fn rows_of(&self, reads: &Reads, object: ObjectId, cells: &[CellId]) -> Result<RowSet> {
         let cells = &cells[..cells.partition_point(|id| (id.cell as usize) < self.cells())];
-        cells.iter().for_each(|id| prefetch_line(&self.facts[id.cell as usize]));
+        cells.iter().for_each(|id| self.prefetch_facts(id.cell));
         let places = RowSet::from_ranges(cells.iter().map(|id| self.places(id.cell)));
         Ok(self.order(reads, object)?.numbers_at(&places))
     }
@@ -380,6 +380,12 @@ impl VectorPart {
     #[inline]
     pub(super) fn prefetch(&self, cell: u32) {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
+        self.prefetch_facts(cell);
+    }
+
+    /// The same without its centroid.
+    #[inline]
+    pub(super) fn prefetch_facts(&self, cell: u32) {
         prefetch_line(&self.facts[cell as usize]);
     }
 

@@ -23,6 +23,8 @@ const MAX_STEP_CELLS: usize = 64;
 const FIRST_STEP_ROWS: u32 = 192;
 /// Cells are asked of the memory while fewer than this many of their matches wait to be scanned.
 const ROWS_AHEAD: u32 = 64;
+/// A cell's centroid is asked of it again so many cells ahead, since the signs have pushed it out of the cache.
+const CENTROIDS_AHEAD: usize = 2;
 const DISK_WAVE_BLOCKS: usize = 128;
 
 /// Which rows are refined. [`ScanRound::Scan`](super::ScanRound::Scan) says what each means.
@@ -39,6 +41,7 @@ impl Bars<'_> {
 }
 
 /// A row that its signs did not rule out.
+#[derive(Clone, Copy)]
 struct Survivor {
     floor: f64,
     /// Its cell, among those of the step, and its index there.
@@ -65,15 +68,16 @@ struct Contender {
     estimate: Estimate,
 }
 
-/// Cells that take one wave at most. A scan that lacks a block ends, and is called again after the wave. Most cells
-/// need none, so it keeps what those held, and only goes through the others again.
+/// Cells that take one wave at most. A scan that lacks a block ends, and is called again after the wave. It keeps
+/// all that it has found, so it scans no cell's signs twice.
 ///
 /// All scans of one pass must have the same segments, request and round.
 #[derive(Default)]
 pub struct Pass {
     /// Those that are not dealt with, in ascending order.
     pub(super) cells: Vec<CellId>,
-    /// What the others held.
+    /// The rows of those that only lack their second layer, by cell.
+    waiting: Vec<(CellId, Survivor)>,
     contenders: Vec<Contender>,
     glimpses: Vec<Glimpse>,
     yields: Vec<Yield>,
@@ -89,16 +93,6 @@ impl Pass {
     /// Its cells that are still to be scanned.
     pub fn cells(&self) -> &[CellId] {
         &self.cells
-    }
-
-    /// Leaves only the `unfinished` cells to be scanned, and forgets what they have shown.
-    fn leave(&mut self, mut unfinished: Vec<CellId>) {
-        unfinished.sort_unstable();
-        let is_finished = |cell: CellId| unfinished.binary_search(&cell).is_err();
-        self.contenders.retain(|it| is_finished(it.cell));
-        self.glimpses.retain(|it| is_finished(it.cell));
-        self.yields.retain(|it| is_finished(it.cell));
-        self.cells = unfinished;
     }
 }
 
@@ -116,6 +110,8 @@ struct CellScan<'a> {
     again: (&'a [CellId], f64),
     /// No row whose signs score above this is glimpsed.
     last_glimpse: f64,
+    /// The rows that the last scan of the pass left waiting.
+    resumed: Vec<(CellId, Survivor)>,
     /// The cells that may lack a block. Once there is one, the scan only works out what else the wave should bring.
     unfinished: Vec<CellId>,
     /// Those of the second layer, each after the least floor of its rows.
@@ -137,6 +133,7 @@ pub(super) fn scan(
         query,
         reads,
         signs: SignsScratch::new(query.width),
+        resumed: std::mem::take(&mut pass.waiting),
         pass,
         cuts: query.cuts(std::iter::empty()),
         cut_contenders: 0,
@@ -179,9 +176,16 @@ fn best_first<'a>(visits: &'a [Visit<'a>]) -> Vec<&'a Visit<'a>> {
     ordered
 }
 
+/// Those of some `waiting` rows that are in a `cell`.
+fn rows_of(waiting: &[(CellId, Survivor)], cell: CellId) -> &[(CellId, Survivor)] {
+    let from = &waiting[waiting.partition_point(|(own, _)| *own < cell)..];
+    &from[..from.partition_point(|(own, _)| *own == cell)]
+}
+
 impl<'a> CellScan<'a> {
     fn step(&mut self, visits: &[&'a Visit<'a>]) -> Result<()> {
         let (query, mut cells) = (self.query, Vec::with_capacity(visits.len()));
+        visits.iter().for_each(|visit| visit.target.part.prefetch_facts(visit.cell));
         for &visit in visits {
             let cut = self.loosest_cut(visit);
             if visit.bound > cut.max(self.last_glimpse) {
@@ -189,13 +193,19 @@ impl<'a> CellScan<'a> {
             }
             match visit.target.first_layer(self.reads, visit.cell) {
                 Ok(layer) => cells.push((visit, layer, cut)),
-                Err(Error::Pending) => self.ask_for(visit),
+                Err(Error::Pending) => {
+                    self.pass.waiting.extend_from_slice(rows_of(&self.resumed, visit.id()));
+                    self.ask_for(visit);
+                }
                 Err(error) => return Err(error),
             }
         }
         let mut survivors = Vec::new();
         let (mut ahead, mut rows_ahead) = (cells.iter(), 0);
+        let mut centroids = cells.iter().map(|(it, ..)| it.target.part.prefetch(it.cell));
+        centroids.by_ref().take(CENTROIDS_AHEAD).for_each(drop);
         for (at, (visit, layer, cut)) in cells.iter().enumerate() {
+            centroids.next();
             while rows_ahead < visit.matches + ROWS_AHEAD
                 && let Some((next, layer, _)) = ahead.next()
             {
@@ -205,6 +215,11 @@ impl<'a> CellScan<'a> {
                 rows_ahead += next.matches;
             }
             rows_ahead -= visit.matches;
+            if let resumed @ [_, ..] = rows_of(&self.resumed, visit.id()) {
+                let rows = resumed.iter().map(|(_, row)| Survivor { cell: at as u32, ..*row });
+                survivors.extend(rows.filter(|row| row.floor <= self.cuts.for_group(row.group)));
+                continue;
+            }
             self.pass.scored.rows += u64::from(visit.matches);
             let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
             let done =
@@ -240,6 +255,7 @@ impl<'a> CellScan<'a> {
             let floor = of_block.iter().map(|row| row.floor).fold(f64::INFINITY, f64::min);
             self.unread.push((floor, cells[at as usize].0, block));
         }
+        self.pass.waiting.extend(survivors.iter().map(|it| (cells[it.cell as usize].0.id(), *it)));
         let needed = survivors.iter().map(|survivor| survivor.cell).dedup();
         needed.for_each(|cell| self.ask_for(cells[cell as usize].0));
         Ok(())
@@ -266,7 +282,7 @@ impl<'a> CellScan<'a> {
         target.order.cover(&target.places, target.part.places(cell), will_need);
     }
 
-    /// The disk's waves are short, but after each the scan starts again. So one brings the best of
+    /// The disk's waves are short, but each takes two threads' turns. So one brings the best of
     /// the blocks that may be needed: enough for a first cut, and then, once there is one, far more.
     fn ask_disk(&mut self) {
         let limit = self.query.request.limit;
@@ -384,7 +400,9 @@ impl<'a> CellScan<'a> {
         let addresses = match located {
             Ok(addresses) if self.unfinished.is_empty() => addresses,
             Ok(_) | Err(Error::Pending) => {
-                self.pass.leave(self.unfinished);
+                self.unfinished.sort_unstable();
+                self.pass.cells = self.unfinished;
+                self.pass.waiting.sort_unstable_by_key(|(cell, _)| *cell);
                 return Err(Error::Pending);
             }
             Err(error) => return Err(error),
