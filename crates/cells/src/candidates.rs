@@ -34,8 +34,7 @@ impl Stripe<'_> {
         let scorer = Scorer::new(self.tree, marking, request);
         let largest = Tier::ALL.map(|tier| self.most_marks(tier));
         let marked = self.members.iter().zip(matches).filter_map(|(member, matches)| {
-            let marks =
-                member.shard.marks().filter(|_| member.indexes.iter().any(Option::is_some))?;
+            let marks = member.shard.marks().filter(|_| member.is_asked())?;
             let reaches = Tier::ALL.map(|tier| reach(marks, tier, largest[tier as usize]));
             let (lists, shard) = marks.place();
             Some(MarkedMember { member, matches, lists, shard, reaches })

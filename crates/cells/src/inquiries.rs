@@ -1,9 +1,9 @@
 //! A stripe's answers to what a search asks.
 
-use lakepin_blocks::{Reads, Result, all};
+use lakepin_blocks::{Reads, Result};
 use lakepin_nearest::{CellListing, OfMarks, StripeReport};
 
-use crate::matching::{CellSearch, Matches};
+use crate::matching::CellSearch;
 use crate::meter::WorkMeter;
 use crate::scan::ShardScan;
 use crate::stripe::Stripe;
@@ -59,14 +59,5 @@ impl Stripe<'_> {
         let matches = self.matches(reads, search)?;
         self.check(&search.request)?;
         Ok(ShardScan::new(self, search, &matches, meter).list())
-    }
-
-    /// Each member's entries that may match. Takes one wave at most.
-    fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
-        let cell_rows = self.tree.habits.cell_rows;
-        all(self
-            .members
-            .iter()
-            .map(|it| it.shard.matches(reads, search, (it.indexes, it.supplements), cell_rows)))
     }
 }

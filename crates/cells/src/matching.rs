@@ -16,6 +16,7 @@ use crate::labels::MOST_BLOCKS;
 use crate::set_store::SetStore;
 use crate::sets::{SetKind, StoredSet};
 use crate::shard::Shard;
+use crate::stripe::{Member, Stripe};
 use crate::supplement::ShardSupplement;
 
 /// A set that has more of the entries is common.
@@ -80,7 +81,10 @@ impl Matches {
 
     /// Whether they hold each of a few `entries`.
     pub(crate) fn contain_each(&self, entries: &[u32]) -> Vec<bool> {
-        self.sets.contain_each(entries)
+        match self.bits.get() {
+            Some(_) => entries.iter().copied().map(self.test()).collect(),
+            None => self.sets.contain_each(entries),
+        }
     }
 
     /// A bit for each, unless all entries may match. Words that it lacks at its end are zero.
@@ -129,49 +133,118 @@ impl Set for HoldingEntries {
     }
 }
 
-impl Shard {
-    /// The entries that may match `search`, in the segments that are `asked`. A cell usually has
-    /// `cell_rows`. Takes one wave at most.
-    pub(crate) fn matches(
-        &self,
-        reads: &Reads,
-        search: &CellSearch,
-        (asked, supplements): (&[Option<u32>], &[Arc<ShardSupplement>]),
-        cell_rows: f32,
-    ) -> Result<Matches> {
-        if asked.iter().all(Option::is_none) {
-            return Ok(Matches::of(self, Bitmap::default().into(), 1.0));
+/// The same for each shard of a level, as far as it is known without combining any sets.
+///
+/// A stripe has up to dozens of shards, and finding a set in memory costs more than using it. So the sets of a
+/// level's shards are kept together.
+#[derive(Clone)]
+enum OfLevel {
+    Each(Arc<EachShard>),
+    All(Vec<Self>),
+    Any(Vec<Self>),
+}
+
+struct EachShard(Vec<HoldingEntries>);
+
+impl Weight for EachShard {
+    fn weight(&self) -> usize {
+        self.0.iter().map(|it| size_of_val(it) + it.weight()).sum()
+    }
+}
+
+impl OfLevel {
+    const ALL: Self = Self::All(Vec::new());
+
+    fn of_shard(&self, place: usize) -> HoldingEntries {
+        let each = |sets: &[Self]| sets.iter().map(|set| set.of_shard(place)).collect();
+        match self {
+            Self::Each(shards) => shards.0[place].clone(),
+            Self::All(sets) => HoldingEntries::in_all(each(sets)),
+            Self::Any(sets) => HoldingEntries::in_any(each(sets)),
         }
-        let may_pass = |test: Test| self.may_pass(reads, supplements, test, cell_rows);
-        let may_hold = |field, term: &Term| {
-            let sets = self.latest_sets(supplements, |it| it.has_text(field));
-            let inputs = (self, sets, (field, term), cell_rows.to_bits());
-            let holders = reads.memo(inputs, |reads, (shard, sets, term, cell_rows)| {
-                shard.holders(reads, sets, term, f32::from_bits(cell_rows))
-            });
-            holders.map(Arc::unwrap_or_clone)
+    }
+}
+
+impl Set for OfLevel {
+    fn in_all(sets: Vec<Self>) -> Self {
+        Self::All(sets)
+    }
+
+    fn in_any(sets: Vec<Self>) -> Self {
+        Self::Any(sets)
+    }
+}
+
+impl Stripe<'_> {
+    /// Each member's entries that may match a `search`. Takes one wave at most.
+    pub(crate) fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
+        let level = |it: &Member| (it.shard.segments().first().copied(), it.is_asked());
+        let levels = self.members.chunk_by(|a, b| level(a) == level(b));
+        let cell_rows = self.tree.habits.cell_rows;
+        let levels = all(levels.map(|level| matches_of_level(level, reads, search, cell_rows)))?;
+        Ok(levels.into_iter().flatten().collect())
+    }
+}
+
+/// The same for the members of one `level`. A cell usually has `cell_rows`.
+fn matches_of_level(
+    level: &[Member],
+    reads: &Reads,
+    search: &CellSearch,
+    cell_rows: f32,
+) -> Result<Vec<Matches>> {
+    if !level[0].is_asked() {
+        let none = |it: &Member| Matches::of(it.shard, Bitmap::default().into(), 1.0);
+        return Ok(level.iter().map(none).collect());
+    }
+    let may_pass = |test: Test| {
+        let test @ (field, ..) = match test {
+            Test::Within(field, keys) => (field, keys, SetKind::Listed),
+            Test::NullOrWithin(field, keys) => (field, keys, SetKind::SingleValued),
+            Test::Null(_) | Test::NotNull(_) => return Ok(OfLevel::ALL),
         };
-        let filtered =
-            search.filter.as_ref().map(|it| it.may_hold(&HoldingEntries::ALL, &may_pass));
-        let worded =
-            search.text.as_ref().map(|text| text.may_match(&HoldingEntries::ALL, &may_hold));
-        let of_segments = self
-            .of_segments(reads, asked)
-            .map(|entries| HoldingEntries { entries, row_share: 1.0 });
-        let sets = all(filtered.into_iter().chain(worded).chain([of_segments]))?;
+        let inputs = (latest_sets(level, |it| it.has_filter(field)), test, cell_rows.to_bits());
+        let each = reads.memo(inputs, |reads, (shards, test, cell_rows)| {
+            let cell_rows = f32::from_bits(cell_rows);
+            all(shards.into_iter().map(|(it, sets)| it.labelled(reads, sets, test, cell_rows)))
+                .map(EachShard)
+        });
+        each.map(OfLevel::Each)
+    };
+    let may_hold = |field, term: &Term| {
+        let shards = latest_sets(level, |it| it.has_text(field));
+        let inputs = (shards, (field, term), cell_rows.to_bits());
+        let each = reads.memo(inputs, |reads, (shards, term, cell_rows)| {
+            let cell_rows = f32::from_bits(cell_rows);
+            all(shards.into_iter().map(|(it, sets)| it.holders(reads, sets, term, cell_rows)))
+                .map(EachShard)
+        });
+        each.map(OfLevel::Each)
+    };
+    let filtered = search.filter.as_ref().map(|it| it.may_hold(&OfLevel::ALL, &may_pass));
+    let worded = search.text.as_ref().map(|text| text.may_match(&OfLevel::ALL, &may_hold));
+    let sets = all(filtered.into_iter().chain(worded))?;
+    all(level.iter().enumerate().map(|(place, Member { shard, indexes, .. })| {
+        let entries = shard.of_segments(reads, indexes)?;
+        let sets = sets.iter().map(|set| set.of_shard(place));
+        let sets = sets.chain([HoldingEntries { entries, row_share: 1.0 }]).collect();
         let HoldingEntries { entries, row_share } = HoldingEntries::in_all(sets);
-        Ok(Matches::of(self, entries, row_share))
-    }
+        Ok(Matches::of(shard, entries, row_share))
+    }))
+}
 
-    /// The sets of the last of its `supplements` that `has` some column, or else its own.
-    fn latest_sets<'a>(
-        &'a self,
-        supplements: &'a [Arc<ShardSupplement>],
-        has: impl Fn(&ShardSupplement) -> bool,
-    ) -> SetStore<'a> {
-        supplements.iter().rfind(|it| has(it)).map_or(self.sets(), |it| it.sets())
-    }
+/// Each shard of some `members`, with the sets of the last of its supplements that `has` some column, or else its own.
+fn latest_sets<'a>(
+    members: &[Member<'a>],
+    has: impl Fn(&ShardSupplement) -> bool,
+) -> Vec<(&'a Shard, SetStore<'a>)> {
+    let latest = |&Member { shard, supplements, .. }: &Member<'a>| {
+        (shard, supplements.iter().rfind(|it| has(it)).map_or(shard.sets(), |it| it.sets()))
+    };
+    members.iter().map(latest).collect()
+}
 
+impl Shard {
     /// The entries of the segments that are `asked`.
     fn of_segments(&self, reads: &Reads, asked: &[Option<u32>]) -> Result<MatchingEntries> {
         let count = asked.iter().flatten().count();
@@ -198,26 +271,6 @@ impl Shard {
             words[*entry as usize / 64] ^= 1 << (entry % 64);
         }
         self.bitmap(words).into()
-    }
-
-    fn may_pass(
-        &self,
-        reads: &Reads,
-        supplements: &[Arc<ShardSupplement>],
-        test: Test,
-        cell_rows: f32,
-    ) -> Result<HoldingEntries> {
-        let (field, keys, known) = match test {
-            Test::Within(field, keys) => (field, keys, SetKind::Listed),
-            Test::NullOrWithin(field, keys) => (field, keys, SetKind::SingleValued),
-            Test::Null(_) | Test::NotNull(_) => return Ok(HoldingEntries::ALL),
-        };
-        let sets = self.latest_sets(supplements, |it| it.has_filter(field));
-        let inputs = (self, sets, (field, keys, known), cell_rows.to_bits());
-        let holders = reads.memo(inputs, |reads, (shard, sets, test, cell_rows)| {
-            shard.labelled(reads, sets, test, f32::from_bits(cell_rows))
-        });
-        holders.map(Arc::unwrap_or_clone)
     }
 
     /// The entries that have a label among `keys`, and those that are not in the set of the `known` kind.

@@ -24,6 +24,11 @@ impl<'a> Member<'a> {
     pub fn new(shard: &'a Shard, indexes: &'a [Option<u32>]) -> Self {
         Self { shard, indexes, supplements: &[] }
     }
+
+    /// Whether the query asks about any of its segments.
+    pub(crate) fn is_asked(&self) -> bool {
+        self.indexes.iter().any(Option::is_some)
+    }
 }
 
 /// What one node searches together.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, Reads, all, run_in_memory};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads, UnboundedCache, all, run_in_memory};
 use lakepin_cells::{
     CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
 };
@@ -337,6 +337,36 @@ fn a_whole_listing_has_each_cell_with_a_match_once_and_rules_out_many() {
         }
     }
     assert!(listed_cells < all_cells * 3 / 4, "{listed_cells} of {all_cells}");
+}
+
+#[test]
+fn a_level_keeps_its_shards_sets_together_and_lists_what_each_does_alone() {
+    let rng = &mut Rng::with_seed(7);
+    let rows = frames(rng, 24_000);
+    let fixture = Fixture::new(rng, Metric::L2, &rows);
+    let new_cache = || {
+        let disk = fixture.objects.iter().cloned().collect::<foldhash::HashMap<_, _>>().into();
+        Arc::new(UnboundedCache { disk, ..UnboundedCache::default() })
+    };
+    let level = [&fixture.shards[0].1, &fixture.shards[1].1];
+    let indexes = (0..level[0].segments().len() as u32).map(Some).collect_vec();
+    let listed = |shards: &[&Shard], cache: &Arc<UnboundedCache>, search: &CellSearch| {
+        let members = shards.iter().map(|shard| Member::new(shard, &indexes)).collect();
+        let stripe = Stripe { tree: &fixture.tree, number: 0, members };
+        let listing = stripe.list(&Reads::new(cache.clone()), search).unwrap();
+        listing.cells.into_iter().map(|it| it.cell).collect::<BTreeSet<_>>()
+    };
+    let shared = new_cache();
+    for _ in 0..300 {
+        let search = random_search(rng, fixture.request(&rows[0]), 1 << 20);
+        let [first, second] = level.map(|shard| listed(&[shard], &new_cache(), &search));
+        assert_eq!(listed(&level, &shared, &search), &first | &second, "{search:?}");
+        let (of_word, cache) = (CellSearch { filter: None, ..search }, new_cache());
+        listed(&level, &cache, &of_word);
+        let of_one = new_cache();
+        listed(&level[..1], &of_one, &of_word);
+        assert_eq!(cache.memory.read().len(), of_one.memory.read().len());
+    }
 }
 
 #[test]

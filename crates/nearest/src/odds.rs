@@ -83,7 +83,11 @@ impl Odds {
             self.hits.get(distance).copied().filter(|_| bin < BINS).unwrap_or(0.0)
         };
         let counts: [f32; BINS] = std::array::from_fn(|bin| tally.cells(0, bin));
-        let total = |cut| (0..BINS).map(|bin| counts[bin] * hits_at(cut, bin)).sum::<f32>();
+        let first = counts.iter().position(|count| *count > 0.0).unwrap_or(0);
+        let total = |cut| {
+            let within_reach = first..BINS.min(cut + REACH * FINENESS);
+            within_reach.map(|bin| counts[bin] * hits_at(cut, bin)).sum::<f32>()
+        };
         let cuts: [usize; BINS] = std::array::from_fn(|cut| cut);
         let cut = cuts.partition_point(|cut| total(*cut) < self.wanted);
         tally.hits = std::array::from_fn(|bin| hits_at(cut, bin));
