@@ -88,9 +88,9 @@ def test_a_planner_without_a_temporary_folder_leaves_the_work_to_another(
     table = own_lake.create_table(name, rows(1))
     service.index(table, "--filter=id" if work == "alter" else "--vector=embedding")
     service.start_indexer(1, TMPDIR=str(own_lake.folder))
-    # Over 100 MiB of vectors go through the disk.
+    # Over 256 MiB of vectors go through the disk.
     writer.commit(
-        table, [writer.data_file(table, rows(13_000), compression="none", use_dictionary=False)]
+        table, [writer.data_file(table, rows(33_000), compression="none", use_dictionary=False)]
     )
     eventually(lambda: is_indexed(own_lake, table), timeout=90, every=0.5)
     if work == "alter":

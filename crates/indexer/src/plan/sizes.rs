@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
+use lakepin_segment::vector::{HELD_BYTES, HELD_ROWS};
 use lakepin_segment::{Columns, SegmentBuilder};
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
@@ -83,7 +84,12 @@ pub fn build_bytes(rows: u64, Widths { first, others }: Widths, text_bytes: u64)
     let unspilled_bytes = SPILLED_FROM_BYTES + BATCH_CODE_BYTES + part_bytes(first) / 24;
     let vector_bytes = part_bytes(first).min(unspilled_bytes) + part_bytes(others);
     let held_bytes = vector_bytes + rows * POSTING_BYTES_A_ROW;
-    let copied_bytes = rows.min(COPIED_ROWS) * (first + others);
+    // A small batch is held whole beside its copy, at four bytes a value.
+    let whole_bytes = |width: u64| 4 * rows.min(HELD_ROWS as u64) * width;
+    let copied =
+        |width: u64, whole_bytes: u64| (rows.min(COPIED_ROWS) * width).max(whole_bytes * 5 / 4);
+    let copied_bytes = copied(first, whole_bytes(first).min(HELD_BYTES as u64))
+        + copied(others, whole_bytes(others));
     // They are copied into objects only once the scans have ended.
     held_bytes + held_bytes.max(SCAN_BYTES) + copied_bytes + long_text_bytes
 }

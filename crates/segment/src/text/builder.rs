@@ -13,12 +13,16 @@ use super::analyzer::Splitter;
 use super::postings::{Occurrence, PostingsEncoder};
 use super::write::TextWriter;
 use super::{Analyzer, TextPart};
-use crate::{BuildError, Numbering};
+use crate::{BuildError, Numbering, prefetch_line};
 
 /// Terms are inverted in this many batches, at eight bytes for each occurrence of a batch...
 const BATCHES: usize = 4;
 /// ...unless that would make the batches smaller than this.
 const LEAST_BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 22 };
+/// Words are looked up so many at a time.
+const WORDS_AT_ONCE: usize = 512;
+/// A row's tokens are asked for so many rows before its turn.
+const ROWS_AHEAD: usize = 16;
 /// Keeps every count within `u32`, and every entry within a block.
 pub(super) const MAX_TOKENS: u64 = 1 << 30;
 /// Stands between the tokens of two strings of a list. It takes a position, so no phrase spans it.
@@ -95,8 +99,7 @@ impl TextBuilder {
                         tokens.push(GAP);
                         (gaps, *has_gaps) = (gaps + 1, true);
                     }
-                    splitter
-                        .split(words, text, |word, key| tokens.push(vocabulary.id_of(word, key)));
+                    splitter.split(words, text, |word, key| vocabulary.push(word, key, tokens));
                 }
                 (previous, share) = (Some(row), start as u32..tokens.len() as u32);
                 length = share.len() - gaps;
@@ -109,6 +112,7 @@ impl TextBuilder {
             }
             rows.push(Some(share.clone()));
         }
+        vocabulary.settle(tokens);
         Ok(())
     }
 
@@ -139,6 +143,8 @@ struct Vocabulary {
     terms: HashMap<Box<str>, u32>,
     /// Spares stemming a word twice. A key of up to 16 bytes is compared without a pointer.
     short_words: HashMap<ShortWord, u32>,
+    /// The short words that have no ids yet, each with its place among the tokens.
+    unsettled: Vec<(ShortWord, u32)>,
 }
 
 /// Its alignment lets it share 20 bytes with an id, so that more of them stay in the processor's cache.
@@ -147,11 +153,29 @@ struct Vocabulary {
 struct ShortWord(u128);
 
 impl Vocabulary {
-    /// The id of a `word`, which has a `key` if it is short.
+    /// Adds a `word` to `tokens`. If it is short it has a `key`, and gets its id only when they are settled.
     #[inline(always)]
-    fn id_of(&mut self, word: &str, key: Option<u128>) -> u32 {
-        let known = key.and_then(|key| self.short_words.get(&ShortWord(key)).copied());
-        known.unwrap_or_else(|| self.look_up(word, key))
+    fn push(&mut self, word: &str, key: Option<u128>, tokens: &mut Vec<u32>) {
+        let Some(key) = key else { return tokens.push(self.look_up(word, None)) };
+        self.unsettled.push((ShortWord(key), tokens.len() as u32));
+        tokens.push(0);
+        if self.unsettled.len() == WORDS_AT_ONCE {
+            self.settle(tokens);
+        }
+    }
+
+    /// In a loop of their own, the look-ups wait for the memory together.
+    #[inline(never)]
+    fn settle(&mut self, tokens: &mut [u32]) {
+        let mut unsettled = std::mem::take(&mut self.unsettled);
+        for (word, place) in unsettled.drain(..) {
+            tokens[place as usize] = self.short_words.get(&word).copied().unwrap_or_else(|| {
+                let (key, bytes) = (word.0, word.0.to_le_bytes());
+                let padded = str::from_utf8(&bytes).expect("a key is a whole word");
+                self.look_up(padded.trim_end_matches('\0'), Some(key))
+            });
+        }
+        self.unsettled = unsettled;
     }
 
     #[inline(never)]
@@ -182,8 +206,15 @@ struct TermIds<'a> {
 
 impl TermIds<'_> {
     fn rows(&self) -> impl Iterator<Item = &[u32]> {
-        let shares = self.shares.iter().map(|share| share.clone().unwrap_or_default());
-        shares.map(|share| &self.tokens[share.start as usize..share.end as usize])
+        let ids = |share: &Option<Range<u32>>| {
+            share.as_ref().map_or(&[][..], |it| &self.tokens[it.start as usize..it.end as usize])
+        };
+        self.shares.iter().enumerate().map(move |(row, share)| {
+            let coming = self.shares.get(row + ROWS_AHEAD).map_or(&[][..], ids);
+            prefetch_line(coming.as_ptr());
+            prefetch_line(coming.as_ptr().wrapping_add(coming.len().min(16)));
+            ids(share)
+        })
     }
 
     /// How often each of `terms` ids occurs.

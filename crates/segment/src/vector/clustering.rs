@@ -5,13 +5,12 @@
 //! makes small *clumps*. Seeds are chosen among all clumps at once, which joins the torn pieces
 //! again, and each point then chooses among the seeds that are nearest to its clump.
 
-use std::ops::Range;
-
 use itertools::{Chunk, Itertools};
 use rayon::prelude::*;
 
 use super::floats::median;
 use super::points::{POINTS_A_TASK, Points, Scratch};
+use super::strays::{self, CellPlace};
 use super::streams;
 
 /// No cell has more rows.
@@ -28,8 +27,6 @@ const MIN_STREAM_ROWS: usize = 16;
 const MAX_STREAM_CELL_ROWS: usize = 160;
 /// At most this many short streams are clustered together, since each costs more the more there are.
 const MAX_SHORT_STREAMS: usize = 1 << 20;
-/// A stray joins an earlier cell only if that leaves less than this share of its squared distance.
-const MUCH_NEARER: f32 = 0.6;
 /// A shorter stream shares its clump too.
 const MIN_CLUMP_ROWS: usize = 8;
 const CLUMPS_A_TASK: usize = POINTS_A_TASK / CLUMP_ROWS;
@@ -40,9 +37,6 @@ const SEEDING_POWER: f64 = 8.0;
 /// The seeds that a clump's points choose among.
 const CHOICES: usize = 16;
 const PASSES: usize = 2;
-/// The points that fit their cells worst choose among all cells, one in this many at a time.
-const ONE_STRAY_IN: usize = 64;
-const MAX_STRAY_ROUNDS: usize = 10;
 
 /// The nearest seeds of a clump, nearest first, each after its squared distance.
 type Choices = [(f32, u32); CHOICES];
@@ -88,7 +82,7 @@ fn with_clumps(points: &Points, earlier: Vec<Vec<u32>>, clumps: &[Vec<u32>]) -> 
         let centroids = points.means(if pass == PASSES { &cells } else { &cells[..seeds.len()] });
         let mut places = choose(points, clumps, &choices, &centroids);
         if pass == PASSES {
-            rehome_strays(points, &centroids, seeds.len(), &mut places);
+            strays::rehome(points, &centroids, seeds.len(), &mut places);
         }
         cells[..seeds.len()].iter_mut().for_each(Vec::clear);
         places.iter().for_each(|place| cells[place.cell as usize].push(place.point));
@@ -181,12 +175,6 @@ fn draw(
     (chosen, chosen_means)
 }
 
-struct CellPlace {
-    point: u32,
-    cell: u32,
-    squared_distance: f32,
-}
-
 /// Places each point in the nearest of its clump's choices.
 fn choose(
     points: &Points,
@@ -209,56 +197,4 @@ fn choose(
     };
     let tasks = clumps.par_chunks(CLUMPS_A_TASK).zip(choices.par_chunks(CLUMPS_A_TASK));
     tasks.flat_map_iter(place_all).collect()
-}
-
-/// Lets the points that fit worst choose among all cells. Their clumps were often mixed. The
-/// first `own` cells are those of `places`.
-fn rehome_strays(points: &Points, centroids: &Points, own: usize, places: &mut [CellPlace]) {
-    let mut totals = vec![(f32::MIN_POSITIVE, 0.0); centroids.len()];
-    for place in places.iter() {
-        let (squares, count) = &mut totals[place.cell as usize];
-        (*squares, *count) = (*squares + place.squared_distance, *count + 1.0);
-    }
-    // A point may be far for its cell, or be in a cell of nothing but strays.
-    let radii = totals.iter().map(|(squares, count)| (squares / count).sqrt()).collect_vec();
-    let misfit = |place: &CellPlace| place.squared_distance / radii[place.cell as usize];
-    let (count, mut rest) = (points.len() / ONE_STRAY_IN, places);
-    for _ in 0..MAX_STRAY_ROUNDS {
-        if count < rest.len() {
-            rest.select_nth_unstable_by(count, |a, b| misfit(b).total_cmp(&misfit(a)));
-        }
-        let strays = rest.split_off_mut(..count.min(rest.len())).unwrap_or_default();
-        let before = strays.iter().map(|stray| stray.squared_distance).collect_vec();
-        choose_among(points, centroids, 0..own, 1.0, strays);
-        choose_among(points, centroids, own..centroids.len(), MUCH_NEARER, strays);
-        let is_much_nearer =
-            |(stray, before): &(&CellPlace, f32)| stray.squared_distance < 0.8 * before;
-        if strays.iter().zip(before).filter(is_much_nearer).count() <= count / 10 {
-            break;
-        }
-    }
-}
-
-/// Moves each point to the nearest of `cells`, if that leaves under a `share` of its squared distance.
-fn choose_among(
-    points: &Points,
-    centroids: &Points,
-    cells: Range<usize>,
-    share: f32,
-    places: &mut [CellPlace],
-) {
-    const CENTROIDS_IN_CACHE: usize = 512;
-    let mut limits = places.iter().map(|place| share * place.squared_distance).collect_vec();
-    for first in cells.clone().step_by(CENTROIDS_IN_CACHE) {
-        let block =
-            centroids.select(first as u32..cells.end.min(first + CENTROIDS_IN_CACHE) as u32);
-        let places = places.par_iter_mut().zip(&mut limits).with_min_len(CLUMPS_A_TASK);
-        places.for_each_init(Scratch::default, |scratch, (place, limit)| {
-            let (index, squared_distance) = points.nearest(place.point, &block, scratch);
-            if squared_distance < *limit {
-                (place.cell, place.squared_distance) = ((first + index) as u32, squared_distance);
-                *limit = squared_distance;
-            }
-        });
-    }
 }

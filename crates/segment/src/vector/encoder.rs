@@ -7,7 +7,6 @@ use std::io;
 
 use itertools::Itertools;
 use lakepin_blocks::ObjectWriter;
-use rayon::prelude::*;
 
 use super::clustering;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
@@ -19,7 +18,6 @@ use super::part::{Cell, FINE_BLOCK_ROWS, MAX_DIMENSIONS, VectorHeader};
 use super::points::Points;
 use super::rotation::{Rotation, width_for};
 use super::simd::FlatRows;
-use super::tours::tour;
 use super::waiting::WaitingRows;
 use crate::prefetch;
 
@@ -70,7 +68,7 @@ impl PointEncoder {
             offered_centre,
             header: VectorHeader { dimensions, ..VectorHeader::default() },
             rotation: Rotation::new(dimensions),
-            waiting: WaitingRows::new(width_for(dimensions), ORDERED_BATCH_ROWS),
+            waiting: WaitingRows::new(width_for(dimensions)),
             batches: Vec::new(),
             offset: None,
             entries: EntriesBuilder::default(),
@@ -134,11 +132,12 @@ impl PointEncoder {
         Clustered { points, unit, cells }: Clustered,
         wait: impl Fn(&[u32]) -> bool,
     ) -> io::Result<()> {
-        let cells = cells.into_par_iter().map(|rows| tour(&points, rows)).collect();
         let (mut cells, ordinary) = outliers::set_apart(&points, cells);
         cells.retain(|cell| !wait(cell));
-        let (centroids, mut cell_of) = (points.means(&cells), vec![None; points.len()]);
+        let mut centroids = Points::with_capacity(self.waiting.width, cells.len());
+        let (mut cell_of, mut sum) = (vec![None; points.len()], Vec::new());
         for (cell, rows) in (0..).zip(&cells) {
+            centroids.push_mean(&points, rows, &mut sum);
             self.entries.push(&points, rows, centroids.get(cell), ordinary, unit);
             let in_order = rows.iter().sorted_unstable();
             self.arrivals.extend(in_order.map(|&row| self.waiting.arrivals[row as usize]));
@@ -171,6 +170,7 @@ impl PointEncoder {
         let (mut cells, mut levels) = (vec![Vec::new(); centroids.len()], vec![0.0; width]);
         let mut slots = (0..).zip(codes.chunks_exact_mut(code_bytes(width)));
         self.waiting.replay(&self.header.centre, |index, row| {
+            cell_of.get(index + 2).copied().flatten().inspect(|it| centroids.prefetch(&[*it]));
             let Some(cell) = cell_of[index] else { return };
             let (slot, code) = slots.next().expect("the rows were counted");
             let (centroid, step) = centroids.get(cell);
@@ -208,6 +208,10 @@ impl PointEncoder {
         if !self.waiting.arrivals.is_empty() {
             let clustered = self.cluster()?;
             self.finish_batch(clustered, |_| false)?;
+        }
+        if self.offset.is_none() {
+            // All of a segment's other parts usually take less than half as much as its codes.
+            out.reserve(self.batches.iter().map(|it| it.codes.len()).sum::<usize>() * 3 / 2);
         }
         self.write_finished(out);
         self.header.entries = self.entries.finish(self.waiting.width, out);

@@ -28,6 +28,7 @@ pub(super) fn find<'a>(
 
 /// Each comes after the square of its jump.
 fn find_among<'a>(points: &Points, rows: &'a [u32], ordinary: f32) -> Vec<(f32, &'a [u32])> {
+    points.prefetch(rows);
     let distance = |a: usize, b: usize| points.distance(rows[a], points, rows[b]);
     let steps = (1..rows.len()).map(|row| distance(row - 1, row)).collect_vec();
     if steps.is_empty() {

@@ -4,10 +4,12 @@
 //! which something rare happens would hardly move the centroid of their episode.
 
 use itertools::{Either, Itertools};
+use rayon::prelude::*;
 
 use super::excursions;
 use super::floats::median;
 use super::points::{Points, Scratch};
+use super::tours::tour;
 
 /// A row sticks out if its squared radius is this many median absolute deviations above the median
 /// of its cell. On a bell curve, that is four standard deviations.
@@ -24,13 +26,15 @@ const TIGHT_FACTOR: f32 = 2.5;
 /// At this many times the median of its cell, it drags the centroid away from all the other rows.
 const WILD_FACTOR: f32 = 16.0;
 
-/// The `cells`, each followed by those that were split from it, and the squared radius that an
-/// ordinary row is within.
+/// The `cells` in the order of their tours, each followed by those that were split from it, and the
+/// squared radius that an ordinary row is within.
 pub(super) fn set_apart(points: &Points, cells: Vec<Vec<u32>>) -> (Vec<Vec<u32>>, f32) {
-    let mut scratch = Scratch::default();
-    let cells =
-        cells.into_iter().map(|rows| CellSpread::new(points, rows, &mut scratch)).collect_vec();
-    let limits = DecidingRadii::of(&cells);
+    let toured = |scratch: &mut Scratch, rows: Vec<u32>| {
+        points.prefetch(&rows);
+        CellSpread::new(points, tour(points, rows), scratch)
+    };
+    let cells: Vec<_> = cells.into_par_iter().map_init(Scratch::default, toured).collect();
+    let (limits, mut scratch) = (DecidingRadii::of(&cells), Scratch::default());
     let mut excursion_of = vec![None; points.len()];
     for rows in excursions::find(points, cells.iter().map(|cell| &*cell.rows), limits.ordinary) {
         rows.iter().for_each(|&row| excursion_of[row as usize] = Some(rows[0]));
@@ -93,6 +97,7 @@ impl CellSpread {
         if !limits.are_exceeded(self.squared_radii[farthest], &self.squared_radii) {
             return None;
         }
+        points.prefetch(&self.rows);
         let members = points.select(self.rows.iter().copied());
         let from_farthest = members.distances(farthest as u32, &members, scratch);
         let follows =

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use super::codes;
 use super::floats::{add_bytes, quantise};
 use super::simd::{FlatRows, byte_product, byte_products, vectorised};
-use crate::prefetch;
+use crate::prefetch_line;
 
 /// Points are measured in a typical length, and held this near to it so that squares stay finite.
 const STEP_RANGE: (f32, f32) = (1e-15, 1e12);
@@ -43,6 +43,7 @@ impl Points {
         self.steps.len()
     }
 
+    #[inline]
     pub fn get(&self, point: u32) -> (&[i8], f32) {
         (&self.bytes[point as usize * self.width..][..self.width], self.steps[point as usize])
     }
@@ -81,34 +82,43 @@ impl Points {
     /// The mean of each group of points. An empty group has the origin.
     pub fn means<G: AsRef<[u32]>>(&self, groups: &[G]) -> Self {
         let (mut means, mut sum) = (Self::with_capacity(self.width, groups.len()), Vec::new());
-        for group in groups {
-            let group = group.as_ref();
-            // Copies get one centroid, and so one code, in whatever cells they lie.
-            if !group.is_empty() && group.iter().map(|&point| self.get(point)).all_equal() {
-                means.push_from(self, group[0]);
-                continue;
-            }
-            sum.clear();
-            sum.resize(self.width, 0.0);
-            for point in self.prefetching(group) {
-                let (bytes, step) = self.get(point);
-                add_bytes(&mut sum, bytes, step);
-            }
-            means.push(&sum, group.len().max(1) as f32);
-        }
+        groups.iter().for_each(|group| means.push_mean(self, group.as_ref(), &mut sum));
         means
+    }
+
+    /// Adds the mean of a small `group` of `other`'s points. `sum` is room to work in.
+    pub fn push_mean(&mut self, other: &Self, group: &[u32], sum: &mut Vec<f32>) {
+        other.prefetch(group);
+        // Copies get one centroid, and so one code, in whatever cells they lie.
+        if !group.is_empty() && group.iter().map(|&point| other.get(point)).all_equal() {
+            return self.push_from(other, group[0]);
+        }
+        sum.clear();
+        sum.resize(self.width, 0.0);
+        for (bytes, step) in group.iter().map(|&point| other.get(point)) {
+            add_bytes(sum, bytes, step);
+        }
+        self.push(sum, group.len().max(1) as f32);
+    }
+
+    /// Asks for the memory of a few `points`. Where streams are interleaved, those of one cell lie
+    /// megabytes apart, and would be waited for one after another.
+    #[inline]
+    pub fn prefetch(&self, points: &[u32]) {
+        for point in points.iter().map(|point| *point as usize) {
+            let bytes = self.bytes.as_ptr().wrapping_add(point.wrapping_mul(self.width));
+            (0..self.width).step_by(64).for_each(|at| prefetch_line(bytes.wrapping_add(at)));
+            prefetch_line(self.steps.as_ptr().wrapping_add(point));
+            prefetch_line(self.squared_norms.as_ptr().wrapping_add(point));
+        }
     }
 
     /// Yields `points`, each some time after asking for its memory.
     pub fn prefetching<'a>(&'a self, points: &'a [u32]) -> impl Iterator<Item = u32> + 'a {
-        const AHEAD: usize = 6;
-        let ask = move |&point: &u32| {
-            prefetch(&self.bytes[point as usize * self.width..][..self.width]);
-            prefetch(&self.steps[point as usize..][..1]);
-        };
-        points.iter().take(AHEAD).for_each(ask);
+        const AHEAD: usize = 8;
+        self.prefetch(&points[..AHEAD.min(points.len())]);
         points.iter().enumerate().map(move |(index, &point)| {
-            points.get(index + AHEAD).map(ask);
+            self.prefetch(points.get(index + AHEAD).copied().as_slice());
             point
         })
     }
@@ -137,6 +147,7 @@ impl Points {
     }
 
     /// The squared distance from one point to one of `others`.
+    #[inline]
     pub fn distance(&self, point: u32, others: &Self, other: u32) -> f32 {
         let ((bytes, step), (other_bytes, other_step)) = (self.get(point), others.get(other));
         let norms = self.squared_norm(point) + others.squared_norm(other);
@@ -228,7 +239,7 @@ vectorised! {
 
 vectorised! {
     /// The first least of `distances`, and its index.
-    fn least(distances: &[f32]) -> (usize, f32) {
+    pub(super) fn least(distances: &[f32]) -> (usize, f32) {
         let mut least = u64::MAX;
         for (index, distance) in distances.iter().enumerate() {
             least = least.min(u64::from(distance.to_bits()) << 32 | index as u64);

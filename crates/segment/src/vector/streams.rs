@@ -8,8 +8,8 @@ use rayon::prelude::*;
 
 use super::points::{POINTS_A_TASK, Points};
 use super::simd::{negative_bits, vectorised};
-use crate::prefetch;
 use crate::radix::sort_by_word;
+use crate::{prefetch, prefetch_line};
 
 /// Longer links are left unused, so that a crowd of like streams does not become one.
 const MAX_STREAM_ROWS: u32 = 1024;
@@ -20,6 +20,8 @@ const DISTANT_PLACES: [u32; 2] = [509, 521];
 /// How many signs must agree in each table. Few find a stream again after a gap, and many keep it
 /// apart from others that look alike.
 const KEY_BITS: [u32; 12] = [12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24];
+/// The memory of the points that one has met is asked for so many points before its turn.
+const POINTS_AHEAD: usize = 4;
 const SIGN_WORDS: usize = 4;
 const SCRAMBLE: u64 = 0x9E37_79B9_7F4A_7C15;
 
@@ -54,7 +56,10 @@ pub(super) fn find(points: &Points) -> Vec<Vec<u32>> {
     let mut links = links(points);
     sort_by_word(&mut links, |link| link.0.to_bits());
     let mut forest = Forest::new(points.len());
-    links.into_iter().for_each(|(_, from, to)| forest.join(from, to));
+    for (index, &(_, from, to)) in links.iter().enumerate() {
+        links.get(index + 16).inspect(|link| forest.prefetch([link.1, link.2]));
+        forest.join(from, to);
+    }
     forest.into_trees()
 }
 
@@ -72,6 +77,13 @@ fn links(points: &Points) -> Vec<(f32, u32, u32)> {
     let links_from = |some: &[u32]| {
         let mut links = Vec::with_capacity(4 * some.len());
         for &from in some {
+            if let Some(coming) = earlier.get(from as usize + POINTS_AHEAD) {
+                for to in coming.points().chain(later[from as usize + POINTS_AHEAD].points()) {
+                    points.prefetch(&[to]);
+                    prefetch_line(&longest[to as usize]);
+                    prefetch_line(&earlier[to as usize]);
+                }
+            }
             let (own, first) = (earlier[from as usize], links.len());
             let mut offer = |to: u32| {
                 let length = points.distance(from, points, to);
@@ -150,6 +162,10 @@ impl Forest {
         Self { parents: (0..points as u32).collect(), sizes: vec![1; points] }
     }
 
+    fn prefetch(&self, points: [u32; 2]) {
+        points.into_iter().for_each(|point| prefetch_line(&self.parents[point as usize]));
+    }
+
     fn root(&mut self, mut point: u32) -> u32 {
         while self.parents[point as usize] != point {
             let grandparent = self.parents[self.parents[point as usize] as usize];
@@ -161,8 +177,11 @@ impl Forest {
 
     fn join(&mut self, a: u32, b: u32) {
         let (a, b) = (self.root(a), self.root(b));
+        if a == b {
+            return;
+        }
         let size = self.sizes[a as usize] + self.sizes[b as usize];
-        if a != b && size <= MAX_STREAM_ROWS {
+        if size <= MAX_STREAM_ROWS {
             self.parents[a.max(b) as usize] = a.min(b);
             self.sizes[a.min(b) as usize] = size;
         }

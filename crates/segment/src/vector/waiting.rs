@@ -2,48 +2,45 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Range;
 
 use itertools::Itertools;
 
 use super::floats::{median, write_difference};
 use super::metric::{Metric, norm};
 
-/// A batch of fewer bytes than this never reaches the disk.
-const SPILL_FROM_BYTES: usize = 100 << 20;
-/// Rows go to and from the file in pieces that stay in the processor's cache.
+/// A batch stays in memory up to so many rows, which is more than a commit's task has...
+pub const HELD_ROWS: usize = 1 << 18;
+/// ...and up to so many bytes.
+pub const HELD_BYTES: usize = 256 << 20;
+/// Rows are kept in pieces that stay in the processor's cache.
 const PIECE_VALUES: usize = 64 << 10;
-const SMALL_BATCH_VALUES: usize = 8 * PIECE_VALUES;
 const SAMPLE_ROWS: usize = 256;
 
 pub(super) struct WaitingRows {
     pub width: usize,
     pub arrivals: Vec<u32>,
     stored: StoredValues,
-    /// The last rows, which are not stored yet.
-    piece: Vec<f32>,
     /// Rows drawn evenly from all so far, each with its distance from the row before it.
     sample: Vec<(Vec<f32>, f32)>,
     rng: fastrand::Rng,
 }
 
 impl WaitingRows {
-    /// A batch that is not small will probably have so many `rows`.
-    pub fn new(width: usize, rows: usize) -> Self {
+    pub fn new(width: usize) -> Self {
         Self {
             width,
             arrivals: Vec::new(),
-            stored: StoredValues { memory: Vec::new(), file: None, usual_len: rows * width },
-            piece: Vec::new(),
+            stored: StoredValues::new(width),
             sample: Vec::new(),
             rng: fastrand::Rng::with_seed(0),
         }
     }
 
     pub fn push(&mut self, arrival: u32, fill: impl FnOnce(&mut [f32])) -> io::Result<()> {
-        let start = self.piece.len();
-        self.piece.resize(start + self.width, 0.0);
-        let (before, row) = self.piece.split_at_mut(start);
+        let piece = self.stored.open_piece()?;
+        let start = piece.len();
+        piece.resize(start + self.width, 0.0);
+        let (before, row) = piece.split_at_mut(start);
         fill(row);
         self.arrivals.push(arrival);
         let slot = self.rng.u32(..self.arrivals.len() as u32) as usize;
@@ -55,29 +52,15 @@ impl WaitingRows {
                 self.sample.swap_remove(slot);
             }
         }
-        if self.piece.len() >= PIECE_VALUES { self.flush() } else { Ok(()) }
+        Ok(())
     }
 
-    /// Forgets the rows whose indices are not `wanted`, but keeps their room. The sample still
-    /// stands for all of them, until new rows take its places.
+    /// Forgets the rows whose indices are not `wanted`. The sample still stands for all of them, until
+    /// new rows take its places.
     pub fn retain(&mut self, wanted: impl Fn(usize) -> bool) -> io::Result<()> {
-        self.flush()?;
-        let (rows, width) = (self.arrivals.len(), self.width);
-        let (mut kept, mut room, mut piece) = (0, Vec::new(), Vec::new());
-        let first_wanted = (0..rows).find(|&row| wanted(row)).unwrap_or(rows);
-        for some in pieces(first_wanted..rows, width) {
-            let values = self.stored.get(some.start * width..some.end * width, &mut room)?;
-            let start = kept * width;
-            piece.clear();
-            for (row, values) in some.zip(values.chunks(width)).filter(|(row, _)| wanted(*row)) {
-                piece.extend_from_slice(values);
-                self.arrivals[kept] = self.arrivals[row];
-                kept += 1;
-            }
-            self.stored.put(start, &piece)?;
-        }
-        self.arrivals.truncate(kept);
-        Ok(())
+        let kept = (0..self.arrivals.len()).filter(|row| wanted(*row)).collect_vec();
+        self.arrivals = kept.iter().map(|row| self.arrivals[*row]).collect();
+        self.stored.retain(&kept, self.width)
     }
 
     /// Whether most rows are much nearer to the one before than to another at random.
@@ -87,28 +70,20 @@ impl WaitingRows {
         near.count() > self.sample.len() * 3 / 4
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        self.stored.put(self.arrivals.len() * self.width - self.piece.len(), &self.piece)?;
-        self.piece.clear();
-        Ok(())
-    }
-
     /// Shows `visit` each row's index, and the row less `centre`.
     pub fn replay(
         &mut self,
         centre: &[f32],
         mut visit: impl FnMut(usize, &mut [f32]),
     ) -> io::Result<()> {
-        self.flush()?;
-        let (width, mut room, mut row) = (self.width, Vec::new(), vec![0.0; self.width]);
-        for some in pieces(0..self.arrivals.len(), width) {
-            let values = self.stored.get(some.start * width..some.end * width, &mut room)?;
-            for (index, values) in some.zip(values.chunks_exact(width)) {
+        let (mut row, mut index) = (vec![0.0; self.width], 0);
+        self.stored.for_each_piece(|piece| {
+            for values in piece.chunks_exact(row.len()) {
                 write_difference(&mut row, values, centre);
                 visit(index, &mut row);
+                index += 1;
             }
-        }
-        Ok(())
+        })
     }
 
     /// A centre that a few wild rows cannot move.
@@ -127,54 +102,81 @@ impl WaitingRows {
     }
 }
 
-/// Values in memory, or in a temporary file once they are many.
+/// Rows in pieces of one length. The full pieces are in memory, or in a temporary file once they are many.
 struct StoredValues {
-    memory: Vec<f32>,
+    piece_len: usize,
+    most_held_pieces: usize,
+    held: Vec<Vec<f32>>,
     file: Option<File>,
-    usual_len: usize,
+    filed_pieces: usize,
+    last: Vec<f32>,
 }
 
 impl StoredValues {
-    /// Those of a file are read into `room`.
-    fn get<'a>(
-        &'a mut self,
-        places: Range<usize>,
-        room: &'a mut Vec<f32>,
-    ) -> io::Result<&'a [f32]> {
-        let Some(file) = &mut self.file else { return Ok(&self.memory[places]) };
-        room.resize(places.len(), 0.0);
-        file.seek(SeekFrom::Start((places.start * size_of::<f32>()) as u64))?;
-        file.read_exact(bytemuck::cast_slice_mut(room))?;
-        Ok(room)
+    fn new(width: usize) -> Self {
+        let piece_len = PIECE_VALUES.next_multiple_of(width);
+        let most_held_pieces = (HELD_ROWS * width).min(HELD_BYTES / size_of::<f32>()) / piece_len;
+        let (held, file, filed_pieces, last) = Default::default();
+        Self { piece_len, most_held_pieces, held, file, filed_pieces, last }
     }
 
-    /// Writes `values` from `start` on, which leaves no gap.
-    fn put(&mut self, start: usize, values: &[f32]) -> io::Result<()> {
-        let (end, most) = (start + values.len(), SPILL_FROM_BYTES / size_of::<f32>());
-        if self.file.is_none() && end > most {
-            let memory = std::mem::take(&mut self.memory);
-            self.file.insert(tempfile::tempfile()?).write_all(bytemuck::cast_slice(&memory))?;
+    /// The last piece, which has room for a row.
+    fn open_piece(&mut self) -> io::Result<&mut Vec<f32>> {
+        if self.last.len() < self.piece_len {
+            return Ok(&mut self.last);
+        }
+        if self.file.is_none() && self.held.len() + 1 >= self.most_held_pieces {
+            let file = self.file.insert(tempfile::tempfile()?);
+            self.filed_pieces = self.held.len();
+            self.held.drain(..).try_for_each(|it| file.write_all(bytemuck::cast_slice(&it)))?;
         }
         if let Some(file) = &mut self.file {
-            file.seek(SeekFrom::Start((start * size_of::<f32>()) as u64))?;
-            return file.write_all(bytemuck::cast_slice(values));
+            file.seek(SeekFrom::Start((self.filed_pieces * size_of_val(&self.last[..])) as u64))?;
+            file.write_all(bytemuck::cast_slice(&self.last))?;
+            self.filed_pieces += 1;
+            self.last.clear();
+        } else {
+            self.held.push(std::mem::replace(&mut self.last, Vec::with_capacity(self.piece_len)));
         }
-        if end > self.memory.capacity() && end > SMALL_BATCH_VALUES {
-            // Doubling would copy them again and again.
-            let room = if end <= self.usual_len { self.usual_len.min(most) } else { most };
-            self.memory.reserve_exact(room - self.memory.len());
+        Ok(&mut self.last)
+    }
+
+    /// The piece of this `index` in the file.
+    fn read(&mut self, index: usize, piece: &mut Vec<f32>) -> io::Result<()> {
+        let file = self.file.as_mut().expect("some pieces are in it");
+        piece.resize(self.piece_len, 0.0);
+        file.seek(SeekFrom::Start((index * size_of_val(&piece[..])) as u64))?;
+        file.read_exact(bytemuck::cast_slice_mut(piece))
+    }
+
+    fn for_each_piece(&mut self, mut visit: impl FnMut(&[f32])) -> io::Result<()> {
+        let mut piece = Vec::new();
+        for index in 0..self.filed_pieces {
+            self.read(index, &mut piece)?;
+            visit(&piece);
         }
-        let (old, new) = values.split_at(values.len().min(self.memory.len() - start));
-        self.memory[start..][..old.len()].copy_from_slice(old);
-        self.memory.extend_from_slice(new);
+        self.held.iter().chain([&self.last]).for_each(|piece| visit(piece));
         Ok(())
     }
-}
 
-/// Cuts `rows` of this `width` into pieces.
-fn pieces(rows: Range<usize>, width: usize) -> impl Iterator<Item = Range<usize>> {
-    let (each, end) = (PIECE_VALUES.div_ceil(width), rows.end);
-    rows.step_by(each).map(move |first| first..end.min(first + each))
+    /// Keeps only the ascending `rows` of this `width`. No piece of the file is written before it has been read.
+    fn retain(&mut self, rows: &[usize], width: usize) -> io::Result<()> {
+        let (filed_pieces, piece_rows) =
+            (std::mem::take(&mut self.filed_pieces), self.piece_len / width);
+        let (mut held, mut piece) = (std::mem::take(&mut self.held), Vec::new());
+        held.push(std::mem::take(&mut self.last));
+        for rows in rows.chunk_by(|a, b| a / piece_rows == b / piece_rows) {
+            let index = rows[0] / piece_rows;
+            match index.checked_sub(filed_pieces) {
+                Some(index) => piece = std::mem::take(&mut held[index]),
+                None => self.read(index, &mut piece)?,
+            }
+            for row in rows {
+                self.open_piece()?.extend_from_slice(&piece[row % piece_rows * width..][..width]);
+            }
+        }
+        Ok(())
+    }
 }
 
 fn distance(a: &[f32], b: &[f32]) -> f32 {
@@ -186,33 +188,41 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rows_come_back_from_the_disk_also_after_a_longer_batch() {
-        let (mut waiting, width) = (WaitingRows::new(1024, 1000), 1024);
-        for (rows, centre) in [(SPILL_FROM_BYTES / 4 / width + 100, 1.0), (77, 2.0)] {
-            for row in 0..rows as u32 {
-                waiting.push(row, |values| values.fill(row as f32 + centre)).unwrap();
-            }
-            assert!(waiting.stored.file.is_some() && waiting.is_ordered());
-            let mut seen = Vec::new();
-            waiting.replay(&vec![centre; width], |_, row| seen.push(row[width - 1])).unwrap();
-            assert_eq!(seen, (0..rows).map(|row| row as f32).collect_vec());
-            waiting.retain(|_| false).unwrap();
+    fn a_commit_stays_in_memory_and_a_longer_batch_does_not() {
+        let mut waiting = WaitingRows::new(256);
+        for row in 0..=HELD_ROWS as u32 {
+            assert!(waiting.stored.file.is_none());
+            waiting.push(row, |values| values.fill(row as f32)).unwrap();
         }
+        assert!(waiting.stored.file.is_some() && waiting.stored.held.is_empty());
+        assert!(waiting.is_ordered());
     }
 
     #[test]
-    fn rows_that_are_kept_come_back_before_the_new_ones() {
-        let (mut waiting, is_kept) =
-            (WaitingRows::new(1024, 1000), |row: usize| row > 70 && !row.is_multiple_of(3));
-        for row in 0..500 {
-            if row == 400 {
-                waiting.retain(is_kept).unwrap();
+    fn rows_that_are_kept_come_back_before_the_new_ones_from_memory_and_from_the_disk() {
+        for seed in 0..40 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let width = rng.choice([960, 4096, 65_536]).unwrap();
+            let (mut waiting, mut expected, mut next) = (WaitingRows::new(width), Vec::new(), 0);
+            waiting.stored.most_held_pieces = rng.usize(1..12);
+            for _ in 0..4 {
+                for _ in 0..rng.usize(..=6 * PIECE_VALUES / width) {
+                    waiting.push(next, |values| values.fill(next as f32 + 2.0)).unwrap();
+                    expected.push(next);
+                    next += 1;
+                }
+                let mut seen = Vec::new();
+                let visit = |index, row: &mut [f32]| seen.push((index, row[width - 1] as u32));
+                waiting.replay(&vec![2.0; width], visit).unwrap();
+                assert_eq!(seen, expected.iter().copied().enumerate().collect_vec());
+                assert_eq!(waiting.arrivals, expected);
+
+                let (share, first) = (rng.u8(..5), rng.usize(..=expected.len() / 2));
+                let is_kept = |row: &usize| *row >= first && rng.u8(..4) < share;
+                let kept = (0..expected.len()).filter(is_kept).collect_vec();
+                waiting.retain(|row| kept.contains(&row)).unwrap();
+                expected = kept.iter().map(|row| expected[*row]).collect();
             }
-            waiting.push(row, |values| values.fill(row as f32)).unwrap();
         }
-        let mut seen = Vec::new();
-        waiting.replay(&[0.0; 1024], |_, row| seen.push(row[1023] as u32)).unwrap();
-        assert_eq!(seen, (0..500).filter(|&row| row >= 400 || is_kept(row as usize)).collect_vec());
-        assert_eq!(seen, waiting.arrivals);
     }
 }
