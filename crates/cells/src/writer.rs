@@ -6,12 +6,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Result};
+use lakepin_segment::RowSet;
 use lakepin_segment::vector::kernels::FlatRows;
 use rayon::prelude::*;
 
 use crate::arrays;
 use crate::codes::{First, Second, code_bytes, end_of};
-use crate::lanes::probe::ones;
 use crate::marks::{self, Home, Loose, Marking, StoredLists};
 use crate::set_store::SetStoreWriter;
 use crate::sets::{self, Name, StoredSet};
@@ -157,6 +157,7 @@ impl Places {
         let (mut places, mut rows) = (Vec::new(), 0);
         for (source, bytes) in pieces {
             let ((stored, more), of_source) = (StoredSet::parse(bytes)?, &self.of_sources[*source]);
+            places.reserve(bytes.len());
             stored.for_each(|entry| places.push(of_source.get(entry).copied().unwrap_or(LEFT_OUT)));
             rows += more;
         }
@@ -182,9 +183,7 @@ fn sort(places: &mut Vec<u32>, end: u32) {
         .drain(..)
         .filter(|place| *place < end)
         .for_each(|it| bits[it as usize / 64] |= 1 << (it % 64));
-    for (index, word) in (0..).zip(bits) {
-        places.extend(ones(word).map(|bit| 64 * index + bit as u32));
-    }
+    RowSet::from_words(bits).list_into(places);
 }
 
 /// Lays out one shard.

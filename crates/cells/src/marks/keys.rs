@@ -27,8 +27,11 @@ pub type Winners = [u8; PARTS.len()];
 vectorised! {
     pub fn winners(turned: &[f32]) -> Winners {
         let mut tagged = [0; TURNED_AXES];
-        for (axis, (tag, value)) in tagged.iter_mut().zip(turned).enumerate() {
-            *tag = value.to_bits().rotate_left(1) & !0xFE | (2 * axis as u32 % 256);
+        // A counter that is checked for overflow would keep this from being vectorised.
+        let turned = &turned[..TURNED_AXES];
+        for axis in 0..TURNED_AXES {
+            let own = (axis as u32).wrapping_mul(2) % 256;
+            tagged[axis] = turned[axis].to_bits().rotate_left(1) & !0xFE | own;
         }
         let mut winners = Winners::default();
         for (winner, (first, bits)) in winners.iter_mut().zip(PARTS) {

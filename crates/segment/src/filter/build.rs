@@ -279,7 +279,21 @@ struct RowValue {
 
 /// The distinct values that have these `codes` and ascending `arrivals`, by code and then by row.
 fn sorted_values(codes: Vec<i64>, arrivals: Vec<u32>, numbering: &Numbering) -> Vec<RowValue> {
-    let mut starts = vec![0u32; numbering.arrival_of.len() + 1];
+    let mut values = values_by_row(&codes, arrivals, numbering);
+    let least = codes.into_iter().fold(i64::MAX, i64::min);
+    sort_by_word(&mut values, |value| value.code.wrapping_sub(least) as u64);
+    values.dedup();
+    values
+}
+
+fn values_by_row(codes: &[i64], arrivals: Vec<u32>, numbering: &Numbering) -> Vec<RowValue> {
+    let rows = numbering.arrival_of.len() as u32;
+    // With one value in each row, no branch waits for the memory.
+    if arrivals.iter().copied().eq(0..rows) {
+        let value = |(row, arrival): (u32, &u32)| RowValue { code: codes[*arrival as usize], row };
+        return (0..rows).zip(&numbering.arrival_of).map(value).collect();
+    }
+    let mut starts = vec![0u32; rows as usize + 1];
     arrivals.into_iter().for_each(|arrival| starts[arrival as usize + 1] += 1);
     starts.iter_mut().fold(0, |before, start| {
         *start += before;
@@ -291,10 +305,6 @@ fn sorted_values(codes: Vec<i64>, arrivals: Vec<u32>, numbering: &Numbering) -> 
             values.push(RowValue { code: codes[place as usize], row });
         }
     }
-    let least = codes.into_iter().fold(i64::MAX, i64::min);
-    drop(starts);
-    sort_by_word(&mut values, |value| value.code.wrapping_sub(least) as u64);
-    values.dedup();
     values
 }
 

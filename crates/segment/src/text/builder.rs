@@ -11,6 +11,7 @@ use lakepin_blocks::ObjectWriter;
 
 use super::analyzer::Splitter;
 use super::postings::{Occurrence, PostingsEncoder};
+use super::short_words::ShortWords;
 use super::write::TextWriter;
 use super::{Analyzer, TextPart};
 use crate::{BuildError, Numbering, prefetch_line};
@@ -19,8 +20,8 @@ use crate::{BuildError, Numbering, prefetch_line};
 const BATCHES: usize = 4;
 /// ...unless that would make the batches smaller than this.
 const LEAST_BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 22 };
-/// Words are looked up so many at a time.
-const WORDS_AT_ONCE: usize = 512;
+/// Words are looked up so many at a time, after their memory has been asked for.
+const WORDS_AT_ONCE: usize = 256;
 /// A row's tokens are asked for so many rows before its turn.
 const ROWS_AHEAD: usize = 16;
 /// Keeps every count within `u32`, and every entry within a block.
@@ -142,35 +143,30 @@ struct Vocabulary {
     analyzer: Analyzer,
     terms: HashMap<Box<str>, u32>,
     /// Spares stemming a word twice. A key of up to 16 bytes is compared without a pointer.
-    short_words: HashMap<ShortWord, u32>,
+    short_words: ShortWords,
     /// The short words that have no ids yet, each with its place among the tokens.
-    unsettled: Vec<(ShortWord, u32)>,
+    unsettled: Vec<(u128, u32)>,
 }
-
-/// Its alignment lets it share 20 bytes with an id, so that more of them stay in the processor's cache.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-#[repr(Rust, packed(4))]
-struct ShortWord(u128);
 
 impl Vocabulary {
     /// Adds a `word` to `tokens`. If it is short it has a `key`, and gets its id only when they are settled.
     #[inline(always)]
     fn push(&mut self, word: &str, key: Option<u128>, tokens: &mut Vec<u32>) {
         let Some(key) = key else { return tokens.push(self.look_up(word, None)) };
-        self.unsettled.push((ShortWord(key), tokens.len() as u32));
+        self.short_words.prefetch(key);
+        self.unsettled.push((key, tokens.len() as u32));
         tokens.push(0);
         if self.unsettled.len() == WORDS_AT_ONCE {
             self.settle(tokens);
         }
     }
 
-    /// In a loop of their own, the look-ups wait for the memory together.
     #[inline(never)]
     fn settle(&mut self, tokens: &mut [u32]) {
         let mut unsettled = std::mem::take(&mut self.unsettled);
-        for (word, place) in unsettled.drain(..) {
-            tokens[place as usize] = self.short_words.get(&word).copied().unwrap_or_else(|| {
-                let (key, bytes) = (word.0, word.0.to_le_bytes());
+        for (key, place) in unsettled.drain(..) {
+            tokens[place as usize] = self.short_words.get(key).unwrap_or_else(|| {
+                let bytes = key.to_le_bytes();
                 let padded = str::from_utf8(&bytes).expect("a key is a whole word");
                 self.look_up(padded.trim_end_matches('\0'), Some(key))
             });
@@ -185,7 +181,7 @@ impl Vocabulary {
             self.terms.insert(term.into(), next_id);
             next_id
         });
-        self.short_words.extend(key.map(|key| (ShortWord(key), id)));
+        key.into_iter().for_each(|key| self.short_words.insert(key, id));
         id
     }
 

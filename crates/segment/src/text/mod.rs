@@ -16,6 +16,7 @@ mod prefix;
 mod query;
 mod ranking;
 mod region;
+mod short_words;
 mod sweep;
 mod syntax;
 mod term;

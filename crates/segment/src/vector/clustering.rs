@@ -110,6 +110,7 @@ fn seed(points: &Points, clumps: &[Vec<u32>]) -> (Vec<u32>, Vec<Choices>) {
         if chosen.is_empty() {
             break;
         }
+        let chosen_means = chosen_means.into_targets();
         let clumps = choices.par_iter_mut().enumerate().with_min_len(CLUMPS_A_TASK);
         clumps.for_each_init(Scratch::default, |scratch, (clump, choices)| {
             let distances = means.distances(clump as u32, &chosen_means, scratch);

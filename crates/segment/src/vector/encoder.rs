@@ -209,7 +209,7 @@ impl PointEncoder {
             let clustered = self.cluster()?;
             self.finish_batch(clustered, |_| false)?;
         }
-        if self.offset.is_none() {
+        if out.position() == 0 {
             // All of a segment's other parts usually take less than half as much as its codes.
             out.reserve(self.batches.iter().map(|it| it.codes.len()).sum::<usize>() * 3 / 2);
         }

@@ -19,9 +19,8 @@ pub fn hadamard_of_products(values: &mut [f32], factors: &[f32]) {
 fn transform(values: &mut [f32], factors: Option<&[f32]>) {
     #[cfg(target_arch = "x86_64")]
     if values.len() >= WIDE_BLOCK && is_x86_feature_detected!("avx512f") {
-        multiply(values, factors.unwrap_or_default());
         // SAFETY: the processor has the features that the function is compiled for.
-        return unsafe { with_avx512(values) };
+        return unsafe { with_avx512(values, factors) };
     } else if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
         // SAFETY: as above.
         return unsafe { with_avx2(values, factors) };
@@ -113,12 +112,13 @@ fn with_avx2(values: &mut [f32], factors: Option<&[f32]>) {
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f")]
-fn with_avx512(values: &mut [f32]) {
+fn with_avx512(values: &mut [f32], factors: Option<&[f32]>) {
     use std::arch::x86_64::*;
 
     use bytemuck::cast;
 
-    let mix = |own, other, highs| _mm512_mask_sub_ps(_mm512_add_ps(own, other), highs, other, own);
+    let signs = |highs| _mm512_mask_blend_ps(highs, _mm512_set1_ps(1.0), _mm512_set1_ps(-1.0));
+    let mix = |own, other, highs| _mm512_fmadd_ps(own, signs(highs), other);
     let within = |all| {
         let all = mix(all, _mm512_permute_ps::<0b10_11_00_01>(all), 0xAAAA);
         let all = mix(all, _mm512_permute_ps::<0b01_00_11_10>(all), 0xCCCC);
@@ -131,11 +131,17 @@ fn with_avx512(values: &mut [f32]) {
         let ((a, c), (b, d)) = (two(a, c), two(b, d));
         [a, b, c, d]
     };
-    for block in values.as_chunks_mut::<WIDE_BLOCK>().0 {
+    for (index, block) in values.as_chunks_mut::<WIDE_BLOCK>().0.iter_mut().enumerate() {
         let stored: &mut [[[f32; 16]; 4]; 4] = bytemuck::cast_mut(block);
+        let factors: Option<&[[[f32; 16]; 4]; 4]> =
+            factors.map(|all| bytemuck::cast_ref(&all.as_chunks::<WIDE_BLOCK>().0[index]));
         let mut rows = [[_mm512_setzero_ps(); 4]; 4];
-        for (row, &[a, b, c, d]) in rows.iter_mut().zip(&*stored) {
-            *row = four([within(cast(a)), within(cast(b)), within(cast(c)), within(cast(d))]);
+        for row in 0..4 {
+            let load = |at: usize| match factors {
+                Some(factors) => _mm512_mul_ps(cast(stored[row][at]), cast(factors[row][at])),
+                None => cast(stored[row][at]),
+            };
+            rows[row] = four([within(load(0)), within(load(1)), within(load(2)), within(load(3))]);
         }
         for at in 0..4 {
             let column = four([rows[0][at], rows[1][at], rows[2][at], rows[3][at]]);

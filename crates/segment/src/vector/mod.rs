@@ -27,6 +27,7 @@ mod order;
 mod outliers;
 mod overlaps;
 pub mod packed;
+mod panel;
 mod part;
 mod points;
 mod query;

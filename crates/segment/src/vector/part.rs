@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, all};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
@@ -41,6 +41,7 @@ pub(super) struct VectorHeader {
     pub centre: Vec<f32>,
     pub cells: Vec<Cell>,
     /// Each cell's centroid, in its `step`s. Residuals are taken against exactly this.
+    #[serde(deserialize_with = "signed_bytes")]
     pub centroids: Vec<i8>,
     /// Where the first cell starts.
     pub offset: u64,
@@ -48,6 +49,11 @@ pub(super) struct VectorHeader {
     pub order: Option<Block>,
     /// The blocks of the cells' entries.
     pub entries: Vec<Block>,
+}
+
+/// They are stored just as plain bytes are, which can be read at once.
+fn signed_bytes<'a, D: Deserializer<'a>>(from: D) -> std::result::Result<Vec<i8>, D::Error> {
+    Ok(bytemuck::cast_vec(Vec::from(Bytes::deserialize(from)?)))
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

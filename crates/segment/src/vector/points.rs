@@ -5,6 +5,7 @@ use rayon::prelude::*;
 
 use super::codes;
 use super::floats::{add_bytes, quantise};
+use super::panel::{PANEL_ROWS, Panel};
 use super::simd::{FlatRows, byte_product, byte_products, vectorised};
 use crate::prefetch_line;
 
@@ -23,6 +24,8 @@ pub(super) struct Points {
     bytes: Vec<i8>,
     steps: Vec<f32>,
     squared_norms: Vec<f32>,
+    /// All of them once more, if they are [targets](Points::into_targets).
+    panels: Vec<Panel>,
 }
 
 /// Room for [`Points::distances`] to work in.
@@ -36,7 +39,12 @@ impl Points {
     pub fn with_capacity(width: usize, points: usize) -> Self {
         let numbers = || Vec::with_capacity(points);
         let bytes = Vec::with_capacity(points * width);
-        Self { width, bytes, steps: numbers(), squared_norms: numbers() }
+        Self { width, bytes, steps: numbers(), squared_norms: numbers(), panels: Vec::new() }
+    }
+
+    /// The same points, to which very many others will be measured. No more may be added.
+    pub fn into_targets(self) -> Self {
+        Self { panels: Panel::all_of(&self.bytes, self.width), ..self }
     }
 
     pub fn len(&self) -> usize {
@@ -125,7 +133,7 @@ impl Points {
 
     /// The squared distances from one point to all of `others`.
     pub fn distances<'a>(&self, point: u32, others: &Self, scratch: &'a mut Scratch) -> &'a [f32] {
-        const TOGETHER: usize = 256;
+        const TOGETHER: usize = PANEL_ROWS;
         static PICKS: [u32; TOGETHER] = {
             let (mut picks, mut index) = ([0; TOGETHER], 0);
             while index < TOGETHER {
@@ -138,9 +146,13 @@ impl Points {
         scratch.products.resize(others.len(), 0);
         scratch.distances.resize(others.len(), 0.0);
         let blocks = bytemuck::cast_slice(&others.bytes).chunks(TOGETHER * self.width);
+        let mut panels = others.panels.iter();
         for (block, products) in blocks.zip(scratch.products.chunks_mut(TOGETHER)) {
             let rows = FlatRows { bytes: block, stride: self.width };
-            byte_products(bytes, rows, &PICKS[..products.len()], products);
+            match panels.next() {
+                Some(panel) => panel.products(bytes, products),
+                None => byte_products(bytes, rows, &PICKS[..products.len()], products),
+            }
         }
         finish_distances(step, self.squared_norms[point as usize], others, scratch);
         &scratch.distances

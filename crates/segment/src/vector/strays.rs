@@ -8,18 +8,19 @@ use std::ops::Range;
 use itertools::Itertools;
 use rayon::prelude::*;
 
+use super::panel::PANEL_ROWS;
 use super::points::{Points, Scratch, least};
 
 /// A stray joins an earlier cell only if that leaves less than this share of its squared distance.
 const MUCH_NEARER: f32 = 0.6;
-/// The points that fit their cells worst choose among all cells, one in this many at a time.
+/// The parties that fit their cells worst choose among all cells, one for so many points at a time.
 const ONE_STRAY_IN: usize = 64;
 const MAX_STRAY_ROUNDS: usize = 10;
-/// A stray follows another if their squared distance is under this share of what a new cell must beat.
-const NEAR_LEADER: f32 = 0.5;
+/// A point follows another if their squared distance is under this share of that from its centroid.
+const NEAR_LEADER: f32 = 0.3;
+const MOST_FOLLOWERS: usize = 31;
 /// Keeps the rounding of distances from ruling out a centroid.
 const SLACK: f32 = 1.01;
-const CENTROIDS_IN_CACHE: usize = 512;
 const PARTIES_A_TASK: usize = 512;
 
 #[derive(Debug, Clone, PartialEq)]
@@ -27,6 +28,16 @@ pub(super) struct CellPlace {
     pub point: u32,
     pub cell: u32,
     pub squared_distance: f32,
+}
+
+impl CellPlace {
+    /// Takes a `cell` whose squared distance is under the `limit`, which the next one must then beat.
+    fn offer(&mut self, cell: usize, squared_distance: f32, limit: &mut f32) {
+        if squared_distance < *limit {
+            (self.cell, self.squared_distance) = (cell as u32, squared_distance);
+            *limit = squared_distance;
+        }
+    }
 }
 
 /// Moves the strays among `places`, whose clumps were often mixed. The first `own` cells are those of `places`.
@@ -39,25 +50,47 @@ pub(super) fn rehome(points: &Points, centroids: &Points, own: usize, places: &m
     // A point may be far for its cell, or be in a cell of nothing but strays.
     let radii = totals.iter().map(|(squares, count)| (squares / count).sqrt()).collect_vec();
     let misfit = |place: &CellPlace| place.squared_distance / radii[place.cell as usize];
-    let mut numbered = places.iter_mut().enumerate().collect_vec();
-    let (count, mut rest) = (points.len() / ONE_STRAY_IN, &mut numbered[..]);
+    let mut parties = parties(points, places, misfit);
+    let (count, mut rest) = (points.len() / ONE_STRAY_IN, &mut parties[..]);
     for _ in 0..MAX_STRAY_ROUNDS {
         if count < rest.len() {
-            rest.select_nth_unstable_by(count, |a, b| misfit(b.1).total_cmp(&misfit(a.1)));
+            rest.select_nth_unstable_by(count, |a, b| b.misfit.total_cmp(&a.misfit));
         }
-        let strays = rest.split_off_mut(..count.min(rest.len())).unwrap_or_default();
-        // In their old order, the points of one stream are neighbours again.
-        strays.sort_unstable_by_key(|(number, _)| *number);
-        let strays = &mut strays.iter_mut().map(|(_, place)| &mut **place).collect_vec()[..];
-        let before = strays.iter().map(|stray| stray.squared_distance).collect_vec();
-        choose_among(points, centroids, 0..own, 1.0, strays);
-        choose_among(points, centroids, own..centroids.len(), MUCH_NEARER, strays);
-        let is_much_nearer =
-            |(stray, before): &(&&mut CellPlace, f32)| stray.squared_distance < 0.8 * before;
-        if strays.iter().zip(before).filter(is_much_nearer).count() <= count / 10 {
+        let parties = rest.split_off_mut(..count.min(rest.len())).unwrap_or_default();
+        let distances = |parties: &[Party]| {
+            let places = parties.iter().flat_map(|party| &*party.places);
+            places.map(|place| place.squared_distance).collect_vec()
+        };
+        let before = distances(parties);
+        choose_among(points, centroids, 0..own, 1.0, parties);
+        choose_among(points, centroids, own..centroids.len(), MUCH_NEARER, parties);
+        let is_much_nearer = |(now, before): &(f32, f32)| *now < 0.8 * before;
+        if distances(parties).into_iter().zip(before).filter(is_much_nearer).count() <= count / 10 {
             break;
         }
     }
+}
+
+/// Cuts `places` into parties. The points of one stream are neighbours there.
+fn parties<'a>(
+    points: &Points,
+    mut places: &'a mut [CellPlace],
+    misfit: impl Fn(&CellPlace) -> f32,
+) -> Vec<Party<'a>> {
+    let mut parties = Vec::new();
+    while let [leader, others @ ..] = &*places {
+        points.prefetch(others.get(MOST_FOLLOWERS).map(|coming| coming.point).as_slice());
+        let gap = |other: &CellPlace| {
+            let gap = points.distance(leader.point, points, other.point);
+            (gap < NEAR_LEADER * other.squared_distance).then_some(gap)
+        };
+        let gaps = others.iter().take(MOST_FOLLOWERS).map_while(gap);
+        let (followers, gap) = gaps.fold((0, 0.0), |(count, most), gap| (count + 1, gap.max(most)));
+        let places = places.split_off_mut(..=followers).expect("they were counted");
+        let misfit = places.iter().map(&misfit).fold(0.0, f32::max);
+        parties.push(Party { places, radius: gap.sqrt(), misfit });
+    }
+    parties
 }
 
 /// Moves each point to the nearest of `cells`, if that leaves under a `share` of its squared distance.
@@ -67,69 +100,52 @@ fn choose_among(
     centroids: &Points,
     cells: Range<usize>,
     share: f32,
-    places: &mut [&mut CellPlace],
+    parties: &mut [Party],
 ) -> usize {
-    let mut parties: Vec<Party> = Vec::new();
-    for place in places {
-        let stray = Stray { limit: share * place.squared_distance, place };
-        let gap =
-            parties.last().map(|it| points.distance(it.leader.point(), points, stray.point()));
-        match parties.last_mut().zip(gap).filter(|(_, gap)| *gap < NEAR_LEADER * stray.limit) {
-            Some((party, gap)) => party.followers.push((gap.sqrt(), stray)),
-            None => parties.push(Party { leader: stray, followers: Vec::new() }),
-        }
-    }
-    let measure = |first: usize| {
-        let end = cells.end.min(first + CENTROIDS_IN_CACHE);
-        let block = centroids.select(first as u32..end as u32);
-        let choose = |scratch: &mut _, it: &mut Party| it.choose(points, &block, first, scratch);
-        let parties = parties.par_iter_mut().with_min_len(PARTIES_A_TASK);
-        parties.map_init(Scratch::default, choose).sum::<usize>()
+    let block = |first: usize| {
+        let end = cells.end.min(first + PANEL_ROWS);
+        (centroids.select(first as u32..end as u32).into_targets(), first)
     };
-    cells.clone().step_by(CENTROIDS_IN_CACHE).map(measure).sum()
-}
-
-struct Stray<'a> {
-    place: &'a mut CellPlace,
-    /// The squared distance that a new cell must beat.
-    limit: f32,
-}
-
-impl Stray<'_> {
-    fn point(&self) -> u32 {
-        self.place.point
-    }
-
-    fn offer(&mut self, cell: usize, squared_distance: f32) {
-        if squared_distance < self.limit {
-            (self.place.cell, self.place.squared_distance) = (cell as u32, squared_distance);
-            self.limit = squared_distance;
+    let blocks = cells.clone().step_by(PANEL_ROWS).map(block).collect_vec();
+    let choose = |parties: &mut [Party]| {
+        let limits = |it: &Party| it.places.iter().map(|it| share * it.squared_distance).collect();
+        let mut limits: Vec<Vec<f32>> = parties.iter().map(limits).collect();
+        let (mut scratch, mut measured) = (Scratch::default(), 0);
+        for (block, first) in &blocks {
+            for (party, limits) in parties.iter_mut().zip(&mut limits) {
+                measured += party.choose(points, (block, *first), limits, &mut scratch);
+            }
         }
-    }
+        measured
+    };
+    parties.par_chunks_mut(PARTIES_A_TASK).map(choose).sum()
 }
 
 struct Party<'a> {
-    leader: Stray<'a>,
-    /// Each after its distance from the leader.
-    followers: Vec<(f32, Stray<'a>)>,
+    /// The leader comes first.
+    places: &'a mut [CellPlace],
+    /// How far the others lie from it at most.
+    radius: f32,
+    /// That of the one that fits its cell worst.
+    misfit: f32,
 }
 
 impl Party<'_> {
-    /// Offers each of them the nearest of a `block` of centroids, from the `first` cell on. Returns how many
-    /// distances that took.
+    /// Moves each of them to the nearest of a `block` of centroids from the `first` cell on, if that is within
+    /// its entry of `limits`. Returns how many distances that took.
     fn choose(
         &mut self,
         points: &Points,
-        block: &Points,
-        first: usize,
+        (block, first): (&Points, usize),
+        limits: &mut [f32],
         scratch: &mut Scratch,
     ) -> usize {
-        let distances = points.distances(self.leader.point(), block, scratch);
+        let distances = points.distances(self.places[0].point, block, scratch);
         let (nearest, squared_distance) = least(distances);
-        self.leader.offer(first + nearest, squared_distance);
+        self.places[0].offer(first + nearest, squared_distance, &mut limits[0]);
+        let Some(limit) = limits[1..].iter().copied().reduce(f32::max) else { return block.len() };
         // By the triangle inequality, no centroid that is further from the leader is of use to any.
-        let reaches = self.followers.iter().map(|(gap, stray)| gap + stray.limit.sqrt());
-        let reach = SLACK * reaches.fold(0.0, f32::max).powi(2);
+        let reach = SLACK * (self.radius + limit.sqrt()).powi(2);
         if squared_distance >= reach {
             return block.len();
         }
@@ -138,11 +154,12 @@ impl Party<'_> {
         let few = (near.len() < block.len() / 2)
             .then(|| block.select(near.iter().map(|index| *index as u32)));
         let tried = few.as_ref().unwrap_or(block);
-        for (_, stray) in &mut self.followers {
-            let (index, squared_distance) = points.nearest(stray.point(), tried, scratch);
-            stray.offer(first + if few.is_some() { near[index] } else { index }, squared_distance);
+        for (place, limit) in self.places.iter_mut().zip(limits).skip(1) {
+            let (index, squared_distance) = points.nearest(place.point, tried, scratch);
+            let index = if few.is_some() { near[index] } else { index };
+            place.offer(first + index, squared_distance, limit);
         }
-        block.len() + self.followers.len() * tried.len()
+        block.len() + (self.places.len() - 1) * tried.len()
     }
 }
 
@@ -181,13 +198,14 @@ mod tests {
             let mut places = (0..points.len() as u32).map(place).collect_vec();
             let mut expected = places.clone();
             for place in &mut expected {
-                let mut stray = Stray { limit: share * place.squared_distance, place };
+                let mut limit = share * place.squared_distance;
                 for cell in cells.clone() {
-                    stray.offer(cell, points.distance(stray.point(), &centroids, cell as u32));
+                    let distance = points.distance(place.point, &centroids, cell as u32);
+                    place.offer(cell, distance, &mut limit);
                 }
             }
-            let strays = &mut places.iter_mut().collect_vec();
-            let measured = choose_among(&points, &centroids, cells.clone(), share, strays);
+            let parties = &mut parties(&points, &mut places, |_| 0.0);
+            let measured = choose_among(&points, &centroids, cells.clone(), share, parties);
             assert_eq!(places, expected);
             assert!(measured <= places.len() * cells.len());
             if spread <= 0.1 && most == 3.0 {
