@@ -12,8 +12,8 @@ use crate::lanes::{Ends, LANES, LaneScores, Lanes, Sixteen, append, each, fetch}
 pub const LOT: usize = 2048;
 /// So many sixteens are read in one loop and scored in another, since short loops overlap better.
 const BLOCK: usize = 8;
-/// A code is asked of the memory so many sixteens before it is read.
-const AHEAD: usize = 16;
+/// A code is asked of the memory so many sixteens before it is read. Nothing is scored while the first are asked for.
+const AHEAD: usize = 8;
 
 /// Codes to be scored, each with its parent's score.
 #[derive(Default)]

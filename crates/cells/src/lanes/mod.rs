@@ -12,7 +12,6 @@ pub mod probe;
 mod tables;
 
 use bytemuck::Pod;
-use lakepin_segment::prefetch_line;
 use lakepin_segment::vector::kernels::{FlatRows, masked_sums};
 
 pub use crate::codes::{Ends, LANES};
@@ -126,23 +125,36 @@ impl Lanes for Plain<'_> {
     }
 }
 
+/// Starts to bring a line into the processor's second cache, which can wait for three times as many as the first.
+#[inline(always)]
+pub fn ask_for<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
 /// Starts to bring some codes into the processor's cache, line by line if they follow one another.
 #[inline(always)]
 pub fn fetch(FlatRows { bytes, stride }: FlatRows, picks: &Sixteen) {
     let start = |pick: u32| bytes.as_ptr().wrapping_add((pick as usize).wrapping_mul(stride));
     if picks[LANES - 1].wrapping_sub(picks[0]) == LANES as u32 - 1 {
         for line in 0..LANES * stride / 64 + 1 {
-            prefetch_line(start(picks[0]).wrapping_add(64 * line));
+            ask_for(start(picks[0]).wrapping_add(64 * line));
         }
         return;
     }
     for &pick in picks {
-        prefetch_line(start(pick));
-        prefetch_line(start(pick).wrapping_add(stride - 1));
+        ask_for(start(pick));
+        ask_for(start(pick).wrapping_add(stride - 1));
     }
     for line in 1..stride.div_ceil(64) {
         for &pick in picks {
-            prefetch_line(start(pick).wrapping_add(64 * line));
+            ask_for(start(pick).wrapping_add(64 * line));
         }
     }
 }

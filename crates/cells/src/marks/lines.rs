@@ -9,7 +9,7 @@ use bytemuck::{Pod, Zeroable};
 use itertools::izip;
 
 use crate::lanes::probe::ones;
-use crate::lanes::{LANES, each};
+use crate::lanes::{LANES, ask_for, each};
 
 /// The run is cut into so many parts, which are read in turn. The memory serves several lists sooner than one.
 const STREAMS: usize = 8;
@@ -163,17 +163,6 @@ impl Test {
             return unsafe { with_avx2::<WORDS>(self, lines, course) };
         }
         word_by_word::<WORDS>(self, lines, course)
-    }
-}
-
-/// The second cache can wait for three times as many lines as the first.
-#[inline(always)]
-fn ask_for(_line: *const SignLine) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(_line.cast());
     }
 }
 
