@@ -498,6 +498,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H150](H150-one-coordinator-swamps-the-owners-in-turn.md): One coordinator refuses some queries while both owners have time
 - [H167](H167-a-compaction-fills-the-cores.md): A compaction fills the cores at the user's rates
 - [H830](H830-calls-taken-for-a-dropped-copy.md): A node read the store for a copy that it had just dropped
+- [H831](H831-row-maps-dropped-while-served.md): A full disk dropped the row maps that queries were reading
 - [H168](H168-a-lost-zone-fails-queries.md): A lost zone fails queries at half of the peak (**open**)
 - [H370](H370-slow-refusals.md): An overload's refusals come late, and some answers too (**open**)
 - [H371](H371-empty-nodes-slow-queries.md): Nodes that start empty slow the cluster's queries (**open**)

@@ -164,6 +164,14 @@ impl Part {
         }
     }
 
+    /// The one among those that says where rows lie.
+    pub fn row_map(&self) -> Option<ObjectRef> {
+        match self {
+            Self::Segment(entry) | Self::LiveRows { of: entry, .. } => Some(entry.row_map),
+            Self::Run { .. } | Self::Stripe(_) => None,
+        }
+    }
+
     /// What it is balanced by, among the parts of its kind.
     pub fn weight(&self) -> u64 {
         match self {

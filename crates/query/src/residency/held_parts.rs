@@ -156,6 +156,8 @@ impl HeldParts {
                 let urgency =
                     if can_wait && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
                 let is_shard = matches!(part, Part::Stripe(it) if it.shards.contains(&object));
+                let is_row_map = part.row_map() == Some(object);
+                let role = if is_row_map { role.of_row_map(can_wait) } else { role };
                 (
                     WantedObject {
                         object,

@@ -91,6 +91,16 @@ impl Role {
         }
     }
 
+    /// The role for the row map of a part that has this one. A part is asked about whether or not its row map
+    /// is at hand, so that goes before all spare copies. A map that `is_served` stays until queries have left it.
+    pub fn of_row_map(self, is_served: bool) -> Self {
+        match self {
+            Self::StandsBy => Self::JoinsIn,
+            Self::HasCopy if is_served => Self::JoinsIn,
+            _ => self,
+        }
+    }
+
     /// The role for a further copy of a part, which has owners of its own. Two of them hold it.
     pub fn of_further_copy(rank: usize, tense: Tense) -> Option<Self> {
         let role = if tense == Tense::Coming { Self::WillAnswer } else { Self::Replicates };
@@ -227,6 +237,21 @@ mod tests {
 
     fn want(holding: Holding, role: Role, bytes: u64) -> Want {
         Want { holding, role, bytes, is_in_use: false, calls_per_second: 0.0, is_held: false }
+    }
+
+    /// H831: a compaction gives a spare segment a new row map, while queries still read the old one.
+    #[test]
+    fn a_full_disk_keeps_both_row_maps_of_a_spare_segment() {
+        let held = |role, bytes| Want { is_held: true, ..want(Holding::Part, role, bytes) };
+        let role = |tense| Role::of(Standing::Owner, tense, false, true).unwrap();
+        let wants = [
+            held(Role::Answers, 500),
+            held(role(Tense::Staying), 400),
+            held(role(Tense::Current), 85),
+            want(Holding::Part, role(Tense::Staying).of_row_map(false), 10),
+            held(role(Tense::Leaving).of_row_map(true), 10),
+        ];
+        assert_eq!(plan(&wants, BUDGETS), [500, 400, 0, 10, 10]);
     }
 
     #[test]
