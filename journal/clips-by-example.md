@@ -88,7 +88,7 @@ The chosen rule kept 1.000 where each list missed 3% by chance, and at least 0.9
 
 ### Lists or a scan
 
-Before each round, the query scores every group if its searches would by then have cost more. These are CPU times in ms of the development build, on episodes of 150 frames.
+Before each round, the query scores every group, or [sweeps](#one-sweep-for-all-rows), if its searches would by then have cost more. These are CPU times in ms of the development build, on episodes of 150 frames.
 
 | Dimensions | A search for 110 groups | 330 | 990 | A scan of 1,000 rows, for an example of 30 |
 |---|--:|--:|--:|--:|
@@ -96,10 +96,10 @@ Before each round, the query scores every group if its searches would by then ha
 | 128 | 17 | 43 | 92 | 3.7 |
 | 512 | 23 | 60 | 158 | 10 |
 
-So a search counts as 1,500 rows, and 25 for each group. Its cost follows its depth, which makes a list that is too deep dearer than one more round. The study began with ten groups for each clip, and the code begins with three and 80 more, which is the same for ten hits.
+So a search counted as 1,500 rows, and 25 for each group. Its cost follows its depth, which makes a list that is too deep dearer than one more round. The study began with ten groups for each clip, and the code begins with three and 80 more, which is the same for ten hits.
 A query never gives its best clips so far, even with `allow_partial`, since an early stop is what gave 0.05.
 
-## The cost
+## The cost of the lists
 
 The table had 10M of the sandbox's frames, with 64 dimensions and the seed 73, and one node had three cores. Release builds answered the same nine examples of each kind, in three turns each. The requests are those of `bench/run.py features --only clips`.
 These are the median and the greatest CPU times in seconds. In the last turn a compiler shared the cores.
@@ -117,12 +117,45 @@ These are the median and the greatest CPU times in seconds. In the last turn a c
 I had expected ten times the cost, which holds on 600,000 rows: 30 rows took 0.4 s there. At 10M rows one search for 110 groups took 27 to 407 ms, and one for 990 took 125 to 576. Its cost follows the cells that it reads, up to 35,000, and most examples need two or three rounds.
 Leaving the scored groups out of a search by a filter saved nothing, since it read as many cells. So the default deadline of these queries is now 60 s.
 
+## One sweep for all rows
+
+That cost was [H730](bugs/H730-clips-by-example-are-slow.md). For 30 rows, `explain` showed 60 searches that scanned 340,000 to 520,000 cells at 8 µs each, in a table of about 80,000. Scans were 70% of the time, and scoring the groups under a tenth.
+
+A *sweep* decodes each row once, and gives its gaps from all rows of the example. Each group keeps its least gap from each. The mean of those bounds the group's clips from below, so the coordinator scores groups in the order of their bounds, until the next cannot be a hit.
+This is the lists' proof with lists that miss no cell. So the bounds of single groups, which lost hits when a list missed a row, are now safe. They have the slack by which contenders were chosen before. Under a filter, the first row has a sweep of its own.
+
+All nodes together keep 128 MiB of groups, which is 440,000 for an example of 30 rows and 63,000 for one of 256. Beyond that each row of the example keeps its nearest groups and a cap, which is a list's floor. If the caps prove too little, the lists go on.
+
+A sweep takes time in proportion to the table, and lists need not, so both stay. Each round first makes one search, and goes on only if as much work for every row fits 40% of a sweep's cost, less what earlier rounds took. That work is counted in cells, so the choice does not depend on the machine's load.
+A sweep takes 150 ns a row and 1.5 more for each row of the example, at 64 dimensions. I assumed that both grow in proportion to the dimensions.
+
+These are the median and the greatest CPU seconds on the same table, in one run of release builds without link-time optimisation. A compiler shared the cores during the runs of the lists. The first two lines have five examples, and the others three for the lists and five for the sweep.
+
+| Example | Lists alone | With the sweep |
+|---|---|---|
+| 8 rows | 0.35, 1.8 | 0.42, 2.3 |
+| 30 rows | 3.9, 6.7 | 2.2, 2.7 |
+| 30 rows, and 100 hits | 14, over 30 | 2.4, 2.7 |
+| 30 rows under `model = 'v6'` | 12, 24 | 2.3, 2.5 |
+| 100 rows | Over 31 | 3.4, 3.9 |
+
+Four of the examples missed the deadline with the lists. The other 15 that both builds were asked had the same hits and scores. Where one search is dearer than the rest, the sweep can lose: one example of 8 rows took 2.3 s for 1.8, and one of 30 took 2.2 for 1.4.
+
+| Option | Why not |
+|---|---|
+| The triangle inequality between neighbouring rows of the example | The study above found it loose, since noise lies at right angles to the rest |
+| To pass over cells by their radii | By the sandbox's variances a cell lies 0.7 from the example and has a radius of 0.3, while hits lie 0.5 away. So almost none is ruled out |
+| One pass over the signs for all rows | Their error is half of the margin between a hit and an ordinary row, and each row of the example still needs its own pass over a cell |
+| To deepen a search from where it ended | It saves only the first of two rounds |
+
+These were judged by estimate, and not built.
+
 ## What remains
 
-- Neighbouring rows read nearly the same cells, each for itself. One pass over those cells for all rows should gain most, and was not built.
-- The last round searches for every row, although part of them might complete the proof. The choice of a scan takes a search's cost from small tables, so on large ones it comes late.
+- A sweep is still 9 times the CPU time of 0.6.0 for 30 rows. The products take a quarter of it, and the rest is spread over decoding, reading and grouping. A table of a billion rows takes a hundred times as long, unless its lists are cheap.
+- The last round searches for every row, although part of them might complete the proof.
 - Every clip of a group is bounded, so a group of a million rows costs as much as that.
 - A page after the first searches as deep again, and a deeper search does not go on from the last.
-- Where all episodes have rows near the example, every group is scored. Beyond 2,000,000 matching rows that is refused.
-- A filter that holds for whole episodes but names another column than `by` narrows only the first list, so the others must go deeper by as much.
+- Where all episodes have rows near each row of the example, every group is scored.
+- A filter that holds for whole episodes but names another column than `by` narrows only the first list or sweep, so the others must go deeper by as much.
 - The sampled recall does not cover it.

@@ -234,6 +234,19 @@ def searches_of(answer):
     return sum(it["name"] in ("rank", "cells") for it in answer["explain"]["stages"])
 
 
+def has_swept(answer):
+    return any(it["name"] == "sweep" for it in answer["explain"]["stages"])
+
+
+def make_sweeps_dear(service, table, rows):
+    """Adds so many rows that are in no clip, so that the lists seem quicker than a sweep."""
+    schema = table.schema().as_arrow()
+    nulls = {it.name: pa.nulls(1_000_000, it.type) for it in schema}
+    nulls["episode"] = pa.repeat(1_000_001, 1_000_000)
+    writer.append(table, pa.concat_tables([pa.table(nulls)] * (rows // 1_000_000)))
+    service.catch_up(table)
+
+
 @pytest.mark.parametrize(("shape", "metric"), [(falls, "cosine"), (falls, "dot"), (circles, "l2")])
 def test_w600_recall_holds_where_the_mean_and_the_first_row_mislead(
     lake, service, shape, metric, report_figure
@@ -244,18 +257,30 @@ def test_w600_recall_holds_where_the_mean_and_the_first_row_mislead(
     rows = pa.table(rows | {"embedding": vectors(values[episode, tick])})
     table = lake.create_table(f"robots.{shape.__name__}_{metric}", rows)
     service.index(table, "--filter=episode,tick", "--vector=embedding", f"--metric={metric}")
-    oracle, recalls = Oracle(rows), []
+    oracle, examples = Oracle(rows), []
     for number, start in enumerate(starts[:12]):
         like = f"episode = {number} AND tick BETWEEN {start} AND {start + 11}"
         request = {"clips": {"by": ["episode"], "order": "tick"}, "vector": {"like": like}}
-        answer = service.search(table, **request, explain=True)
-        recalls.append(AllClips(oracle, request, metric).recall(answer["hits"]))
-        assert searches_of(answer), "the table is so small that it was scanned"
-    report_figure(f"recall of clips among {shape.__name__}, by {metric}: {np.mean(recalls):.3f}")
-    assert np.mean(recalls) >= 0.97, recalls
+        examples.append((request, AllClips(oracle, request, metric)))
+
+    def answers_by(way):
+        answers = [service.search(table, **request, explain=True) for request, _ in examples]
+        recalls = [
+            clips.recall(it["hits"]) for (_, clips), it in zip(examples, answers, strict=True)
+        ]
+        report_figure(
+            f"recall of clips among {shape.__name__}, by {metric} and {way}: {np.mean(recalls):.3f}"
+        )
+        assert np.mean(recalls) >= 0.97, recalls
+        return answers
+
+    # H730: one pass serves all rows of the example, where each had its own searches.
+    assert all(has_swept(it) and searches_of(it) == 0 for it in answers_by("a sweep"))
+    make_sweeps_dear(service, table, 24_000_000)
+    assert all(searches_of(it) >= 12 and not has_swept(it) for it in answers_by("lists"))
 
 
-def test_the_lists_hold_for_any_filter_page_and_metric(lake, service):
+def test_sweeps_and_lists_hold_for_any_filter_page_and_metric(lake, service):
     """Rows repeat, some are zero, and one episode in fifty has nulls."""
     rng, pick, (episodes, ticks) = np.random.default_rng(8), random.Random(8), (10_000, 12)
     values = rng.normal(size=(episodes, 1, 6)) + rng.normal(0, 0.2, (episodes, ticks, 6))
@@ -268,7 +293,7 @@ def test_the_lists_hold_for_any_filter_page_and_metric(lake, service):
     rows = pa.table(rows | {it: vectors(values[episode, tick]) for it in METRICS})
     table = lake.create_table("robots.many_moments", rows)
     service.index(table, "--filter=episode,tick,luck", *FLAGS[1:], "--max-segment-rows=30000")
-    oracle, recalls, searched = Oracle(rows, vector="cosine"), [], 0
+    oracle, examples = Oracle(rows, vector="cosine"), []
     filters = ["luck < 0.6", "episode % 3 > 0 AND tick > 1", "episode % 3 > 0 OR tick = 2"]
     narrowings = [{}, {"text": {"query": "cup"}}, *({"filter": it} for it in filters)]
     for metric, narrowing in product(METRICS, narrowings):
@@ -276,11 +301,45 @@ def test_the_lists_hold_for_any_filter_page_and_metric(lake, service):
         like = f"episode = {pick.randrange(49)} AND tick BETWEEN {first} AND {first + 2}"
         request = {"clips": {"by": ["episode"], "order": "tick"}, **narrowing}
         request |= {"vector": {"like": like, "column": metric}, "select": ["frame_id"]}
-        pages = list(islice(service.pages(table, **request, limit=10, explain=True), 3))
-        found = {hit["row"]["frame_id"] for page in pages for hit in page["hits"]}
-        recalls.append(len(found & {it.first for it in AllClips(oracle, request, metric).best(30)}))
-        searched += all(map(searches_of, pages))
-    assert np.mean(recalls) / 30 >= 0.97 and searched == len(recalls), recalls
+        examples.append((request, {it.first for it in AllClips(oracle, request, metric).best(30)}))
+
+    def all_pages():
+        answers, recalls = [], []
+        for request, best in examples:
+            answers += (
+                pages := [*islice(service.pages(table, **request, limit=10, explain=True), 3)]
+            )
+            recalls.append(
+                len(best & {hit["row"]["frame_id"] for it in pages for hit in it["hits"]})
+            )
+        assert np.mean(recalls) / 30 >= 0.97, recalls
+        return answers
+
+    assert all(map(has_swept, all_pages()))
+    make_sweeps_dear(service, table, 12_000_000)
+    assert all(searches_of(it) and not has_swept(it) for it in all_pages())
+
+
+@pytest.mark.parametrize("spread", [9, 0.01])
+def test_a_sweep_that_cannot_keep_all_groups_loses_no_hit(lake, service, spread):
+    """Most groups are one row. If those lie close around the example, they crowd out the hits."""
+    rng, (episodes, ticks), lone = np.random.default_rng(9), (20, 260), 80_000
+    values = rng.normal(size=(episodes, 1, 8)) / 3 + rng.normal(0, 0.1, (episodes, ticks, 8))
+    others = values[0, rng.integers(ticks, size=lone)] + rng.normal(0, spread, (lone, 8))
+    frames = np.arange(episodes * ticks + lone)
+    rows = {
+        "frame_id": frames,
+        "episode": np.where(frames < episodes * ticks, frames // ticks, frames),
+    }
+    rows = pa.table(rows | {"embedding": vectors(np.concatenate([*values, others]))})
+    table = lake.create_table(f"robots.lone_rows_{int(spread)}", rows)
+    service.index(table, "--filter=frame_id,episode", "--vector=embedding", "--metric=l2")
+    request = {
+        "clips": {"by": ["episode"], "order": "frame_id"},
+        "vector": {"like": "frame_id < 256"},
+    }
+    answer = service.search(table, **request, explain=True)
+    assert has_swept(answer) and AllClips(Oracle(rows), request, "l2").recall(answer["hits"]) == 1
 
 
 def test_a_query_that_runs_out_of_time_gives_no_clips_and_says_what_would_help(service, noisy):

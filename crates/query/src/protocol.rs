@@ -340,6 +340,7 @@ impl SegmentTask {
             Self::Clips(ClipTask::List(_)) => "list",
             Self::Clips(ClipTask::Addresses) => "locate",
             Self::Clips(ClipTask::Gaps { .. }) => "align",
+            Self::Clips(ClipTask::Sweep(_)) => "sweep",
             Self::Test { .. } => "test",
             Self::Tally(_) => "tally",
             Self::Select(_) => "subquery",

@@ -231,7 +231,7 @@ pub struct Explain {
 /// One step of a query: a round of calls to the nodes.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
-    /// `subquery`, `since`, `directory`, `cells`, `marks`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally`, `list`, `locate`, `align` or `rows`.
+    /// `subquery`, `since`, `directory`, `cells`, `marks`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally`, `list`, `locate`, `sweep`, `align` or `rows`.
     pub name: String,
     /// When it began, from the query's arrival.
     pub start_ms: f64,

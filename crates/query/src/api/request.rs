@@ -141,7 +141,7 @@ impl SearchRequest {
         self.vector.as_ref().is_some_and(|vector| vector.max_distance.is_some())
     }
 
-    /// Whether it asks for clips by example, which take a search for each row of that.
+    /// Whether it asks for clips by example, which take longer for each row of that.
     pub(crate) fn has_clips_by_example(&self) -> bool {
         self.clips.is_some() && self.vector.is_some()
     }

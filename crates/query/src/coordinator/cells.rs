@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
-use lakepin_nearest::{Coverage, Search, SearchStep, StripeReport};
+use lakepin_nearest::{Coverage, Search, SearchStep, SearchWork, StripeReport};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, CellId, Request, RoundFindings, ScanRound};
 
@@ -74,6 +74,17 @@ impl CellSearcher<'_> {
         depth: usize,
         distinct_by: &[i32],
     ) -> Result<Vec<Candidate>> {
+        Ok(self.candidates_and_work(aim, matching, depth, distinct_by).await?.0)
+    }
+
+    /// The same, with what it took to find them.
+    pub async fn candidates_and_work(
+        self,
+        aim: &Aim,
+        matching: Matching,
+        depth: usize,
+        distinct_by: &[i32],
+    ) -> Result<(Vec<Candidate>, SearchWork)> {
         let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
         let (query, metric) = (aim.query.clone(), column.metric);
         let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
@@ -88,7 +99,7 @@ impl CellSearcher<'_> {
         holders: &SearchParties,
         request: Request,
         distinct_by: &[i32],
-    ) -> Result<Vec<Candidate>> {
+    ) -> Result<(Vec<Candidate>, SearchWork)> {
         let &SearchParties { field, ref matching, ref coverage } = holders;
         let mut search = Search::new(request, aim.background.clone(), coverage.clone());
         // All rounds ask the same owners, which then have the query's sets in memory.
@@ -139,8 +150,9 @@ impl CellSearcher<'_> {
             };
             search.advance(found.into_iter().map(|(_, found)| found), reports);
         }
-        self.dispatch.note_search(&search.work());
-        Ok(search.finish())
+        let work = search.work();
+        self.dispatch.note_search(&work);
+        Ok((search.finish(), work))
     }
 
     fn routes_to(self, directory: &CellCoverage) -> StripeRoutes {

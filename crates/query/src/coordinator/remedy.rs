@@ -4,7 +4,7 @@ use crate::api::{ErrorCode, QueryError, SearchRequest};
 
 const WITHIN_A_DISTANCE: &str = "Finding every row within `max_distance` can take a full scan: raise \
     `deadline_ms`, narrow the filter, lower the distance, or leave it out and ask for the best hits";
-const CLIPS_BY_EXAMPLE: &str = "Clips take a search for each row of their example: shorten \
+const CLIPS_BY_EXAMPLE: &str = "Clips take longer for each row of their example: shorten \
     the example, lower `limit`, narrow the filter to few rows, or raise `deadline_ms`";
 
 /// The `error` of a `request`, with any remedy.

@@ -6,16 +6,17 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Reads, all};
 use lakepin_segment::filter::FilterColumns;
-use lakepin_segment::vector::GapSearch;
+use lakepin_segment::vector::{GapSearch, GroupGaps, Segments, Sweep};
 use parking_lot::Mutex;
 
+use super::nearest::with_segments;
 use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::large_reply;
 use crate::failure::Result;
 use crate::protocol::Reply;
 use crate::protocol::clips::{
-    ANYWHERE, BYTES_A_LISTED_ROW, ClipTask, Group, GroupSearch, ListedRows, RowsByFile,
+    ANYWHERE, BYTES_A_LISTED_ROW, ClipTask, Group, GroupSearch, GroupSweep, ListedRows, RowsByFile,
     SegmentGaps, bytes_of_gaps, bytes_of_group,
 };
 
@@ -38,7 +39,37 @@ impl Leaf<'_> {
                 let _memory = reserve(bytes_of_gaps(1, search.queries.len()))?;
                 self.conclude(|reads, scopes| gaps(reads, scopes, *field, search)).await
             }
+            ClipTask::Sweep(sweep) => self.sweep_groups(sweep).await,
         }
+    }
+
+    async fn sweep_groups(&self, sweep: &GroupSweep) -> Result<Bytes> {
+        let GroupSweep { field, ref by, ref search, groups_a_row } = *sweep;
+        let (mut session, finder) = (self.resume(), search.finder()?);
+        let (queries, metric) = (search.queries[..1].to_vec(), search.metric);
+        let of_all = Sweep { queries, metric, ceiling: f64::INFINITY, exhaustive: false };
+        let begin = |reads: &Reads, scopes: &[SegmentMatches]| {
+            let passes = |segments: &Segments| segments.sweep_passes(reads, &of_all, |_| true);
+            Ok((with_segments(reads, scopes, field, by, passes)?, scopes.to_vec()))
+        };
+        let (passes, scopes) = self.on_matches(&session, begin).await?;
+        let rows: f64 = self.segments.iter().map(|(_, it)| f64::from(it.segment.rows())).sum();
+        let nearest =
+            Mutex::new(GroupGaps::new(search.queries.len(), (rows * groups_a_row) as usize));
+        let mut memory = self.searcher.admission.allowance(Use::Clips);
+        for cells in &passes {
+            let reads = &session.reads;
+            let add = |it: &Segments| it.group_gaps(reads, &finder, cells, &mut nearest.lock());
+            self.drive(&session, || with_segments(reads, &scopes, field, by, add), drop).await?;
+            if !memory.covers(COPIES * nearest.lock().bytes()) {
+                break;
+            }
+            // All passes together may not fit in memory, and a warm one never waits.
+            session.let_go(self.searcher);
+            tokio::task::yield_now().await;
+        }
+        let _memory = memory.finish()?;
+        Ok(large_reply(Reply { value: nearest.into_inner(), cost: session.take_cost() }))
     }
 
     async fn rows_by_group(&self, search: &GroupSearch) -> Result<Bytes> {

@@ -18,6 +18,18 @@ pub enum ClipTask {
     Addresses,
     /// The [`SegmentGaps`] of the matching rows that have a vector in `field`.
     Gaps { field: i32, search: Arc<GapSearch> },
+    /// The [`GroupGaps`](lakepin_segment::vector::GroupGaps) of the matching rows.
+    Sweep(Arc<GroupSweep>),
+}
+
+/// Asks how near each group comes to each row of an example.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GroupSweep {
+    pub field: i32,
+    pub by: Vec<i32>,
+    pub search: GapSearch,
+    /// How many groups may be kept for each row of the segments.
+    pub groups_a_row: f64,
 }
 
 /// The values of the columns of `by`.

@@ -103,6 +103,22 @@ impl GapFinder<'_> {
         part: &VectorPart,
         rows: &RowSet,
     ) -> Result<Gaps> {
+        self.gaps_by_cell(reads, object, part, rows, |_| ())
+    }
+
+    pub(super) fn metric(&self) -> Metric {
+        self.search.metric
+    }
+
+    /// The same, of which `take` may take what has been found after each cell.
+    pub(super) fn gaps_by_cell(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        part: &VectorPart,
+        rows: &RowSet,
+        mut take: impl FnMut(&mut Gaps),
+    ) -> Result<Gaps> {
         if part.dimensions() != self.search.queries.first().map(Vec::len) {
             return Ok(Gaps::default());
         }
@@ -137,8 +153,10 @@ impl GapFinder<'_> {
                     }
                 }
             }
+            take(&mut found);
         }
         self.finish(&mut tile, &mut found);
+        take(&mut found);
         Ok(found)
     }
 
@@ -149,23 +167,19 @@ impl GapFinder<'_> {
         tile.sums.clear();
         let of_lanes = |columns| sums_of_tile(columns, &tile.values, is_dot);
         tile.sums.extend(self.columns.chunks(self.width).map(of_lanes));
+        let share = if is_certain { 1.0 } else { DEVIATIONS / (self.width as f64).sqrt() };
         for (at, (number, error, reach)) in tile.rows.drain(..).enumerate() {
             // A code's error is at right angles to most things, so its square adds to a squared distance.
             let excess = if is_certain { 0.0 } else { (error / unit).powi(2) as f32 };
             let start = found.gaps.len();
-            for sums in &tile.sums {
-                found.gaps.extend(match is_dot {
-                    true => sums[at].map(|sum| sum * unit as f32),
-                    false => sums[at].map(|sum| (sum - excess).max(0.0).sqrt() * unit as f32),
-                });
-            }
+            let is_finite =
+                push_gaps(&tile.sums, at, (excess, unit as f32), is_dot, &mut found.gaps);
             found.gaps.truncate(start + queries.len());
-            let share = if is_certain { 1.0 } else { DEVIATIONS / (self.width as f64).sqrt() };
             let longest = if is_dot { reach } else { reach + unit };
             let rounding = (3.0 * ROUNDING + self.width as f64 * 1e-7) * longest + 1e-40;
             let mut slack = (share * error + rounding) as f32;
             // The row is so much longer than the queries that a sum has overflowed.
-            if !tile.sums.iter().flat_map(|sums| &sums[at]).all(|sum| sum.is_finite()) {
+            if !is_finite {
                 found.gaps[start..].fill(0.0);
                 slack = f32::INFINITY;
             }
@@ -193,6 +207,28 @@ vectorised! {
         for (value, other) in values.iter_mut().zip(other) {
             *value = (*value + other) * scale;
         }
+    }
+}
+
+vectorised! {
+    /// Adds the gaps that follow from the `sums` of the row `at` some place of a tile, and tells whether all are finite.
+    fn push_gaps(
+        sums: &[[[f32; LANES]; TILE_ROWS]],
+        at: usize,
+        (excess, unit): (f32, f32),
+        is_dot: bool,
+        gaps: &mut Vec<f32>,
+    ) -> bool {
+        let mut overflows = 0;
+        for sums in sums {
+            let mut lanes = sums[at];
+            for sum in &mut lanes {
+                overflows |= u32::from(!sum.is_finite());
+                *sum = unit * if is_dot { *sum } else { (*sum - excess).max(0.0).sqrt() };
+            }
+            gaps.extend_from_slice(&lanes);
+        }
+        overflows == 0
     }
 }
 

@@ -1,8 +1,9 @@
 //! `clips` by example: each group's run of consecutive rows that is most like the example's, best first.
 //!
 //! Ordinary searches [list](super::lists) the groups that are nearest to each row of the example, and every clip of
-//! those is scored. The lists grow until they prove that no other group has a hit. Weaker rules have all lost most
-//! hits on some table, as `journal/clips-by-example.md` tells.
+//! those is scored. The lists grow until they prove that no other group has a hit. Where that would take longer, one
+//! [sweep](super::sweep) of all rows gives the same proof. Weaker rules have all lost most hits on some table, as
+//! `journal/clips-by-example.md` tells.
 
 use std::sync::Arc;
 
@@ -12,10 +13,12 @@ use lakepin_blocks::to_bytes;
 use lakepin_segment::vector::{self, GapSearch};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cost;
 use super::groups::{Addresses, GroupLister, Listed, too_large};
-use super::lists::{ListedGroups, NearestGroups};
+use super::lists::{ListedGroups, NearestGroups, of_whole_groups};
 use super::page::{ClipPage, page_of};
 use super::scoring::{BestClips, ClipScorer};
+use super::sweep::sweep;
 use crate::admission::{Reservation, Use};
 use crate::coordinator::cells::CellSearcher;
 use crate::coordinator::cursor::PagingProgress;
@@ -32,8 +35,6 @@ const FIRST_DEPTH: (usize, usize) = (3, 80);
 /// Each round's lists are so many times as deep as the last's.
 const GROWTH: usize = 3;
 const MOST_DEPTH: usize = GROWTH * HITS;
-/// A search takes about as long as to score so many rows, and so many more for each group of its list.
-const ROWS_A_SEARCH: (u64, u64) = (1_500, 25);
 /// The rows of so many groups are listed at a time.
 const LOT_GROUPS: usize = 256;
 /// A group is held in the list to be scored, among those that are done, and with its best clip.
@@ -129,33 +130,81 @@ impl ExampleClips<'_> {
     }
 
     /// Scores the groups that have the nearest rows, until no other can have one of the best `limit` clips. It is
-    /// false if that takes deeper lists than there are, or longer than to score every group.
+    /// false if it cannot prove that, or only in more time than it takes to score every group.
     async fn search(
         self,
         scorer: ClipScorer<'_>,
         found: &mut Findings,
         limit: usize,
     ) -> Result<bool> {
-        let (example, firsts) = (&scorer.example.queries, self.firsts());
+        let (example, others) = (&scorer.example.queries, self.others());
+        let scanned_rows = self.rows_of_scan(example.len()).await?;
+        let of_scan = scanned_rows.map_or(f64::INFINITY, |rows| cost::of_scan(rows, example));
+        let swept_rows = match others.filter {
+            Some(_) => self.lister.count(others.clone()).await?,
+            None => self.all_rows(),
+        };
+        let of_sweep = cost::of_sweep(swept_rows, example);
         let columns = (self.vector.column, &self.lister.clips.by[..]);
-        let mut lists = NearestGroups::new(self.cells, columns, example, firsts);
-        let mut affordable = self.rows_of_scan(example.len()).await?.unwrap_or(u64::MAX);
+        let mut lists = NearestGroups::new(self.cells, columns, example, self.firsts(), others);
         let wanted = self.progress.hits + found.best.depth;
         let mut depth = MOST_DEPTH.min(FIRST_DEPTH.0 * wanted + FIRST_DEPTH.1);
+        let (mut budget, mut may_sweep) =
+            (of_scan.min(cost::LISTS_SHARE * of_sweep), of_sweep < of_scan);
         loop {
-            let cost = lists.searches() as u64 * (ROWS_A_SEARCH.0 + ROWS_A_SEARCH.1 * depth as u64);
-            let Some(left) = affordable.checked_sub(cost) else { return Ok(false) };
-            let ListedGroups { new, floor } = lists.round(depth).await?;
-            for rows in new.chunks(MOST_DEPTH) {
-                self.score_new(scorer, found, self.lister.groups_of(rows).await?).await?;
+            if let Some(ListedGroups { new, floor }) = lists.round(depth, &mut budget).await? {
+                for rows in new.chunks(MOST_DEPTH) {
+                    self.score_new(scorer, found, self.lister.groups_of(rows).await?).await?;
+                }
+                if floor >= found.best.score_to_beat(limit) {
+                    return Ok(true);
+                } else if depth < MOST_DEPTH {
+                    depth = MOST_DEPTH.min(GROWTH * depth);
+                    continue;
+                }
             }
-            if floor >= found.best.score_to_beat(limit) {
-                return Ok(true);
-            } else if depth == MOST_DEPTH {
+            if !std::mem::take(&mut may_sweep) {
                 return Ok(false);
+            } else if self.sweep(scorer, found, limit).await? {
+                return Ok(true);
             }
-            (affordable, depth) = (left, MOST_DEPTH.min(GROWTH * depth));
+            // A sweep keeps few groups for a long example, and the lists may go deeper.
+            budget = of_scan;
         }
+    }
+
+    /// The same by one sweep. It is false if that has kept too few groups.
+    async fn sweep(
+        self,
+        scorer: ClipScorer<'_>,
+        found: &mut Findings,
+        limit: usize,
+    ) -> Result<bool> {
+        let example = (self.vector.column.field, &**scorer.example);
+        let swept = sweep(self.lister, example, self.firsts(), self.others()).await?;
+        let (mut unscored, mut at_once) = (&swept.bounded[..], GROWTH * found.best.depth);
+        loop {
+            let to_beat = found.best.score_to_beat(limit);
+            let open = unscored.partition_point(|(bound, _)| *bound < to_beat.min(swept.floor));
+            if open == 0 {
+                return Ok(swept.floor >= to_beat);
+            }
+            let next = unscored.split_off(..open.min(at_once)).unwrap_or_default();
+            let rows = next.iter().map(|(_, row)| *row).collect_vec();
+            self.score_new(scorer, found, self.lister.groups_of(&rows).await?).await?;
+            at_once = MOST_DEPTH.min(2 * at_once);
+        }
+    }
+
+    /// The rows that may follow in a clip.
+    fn others(self) -> Matching {
+        let filter =
+            self.firsts().and_then(|it| of_whole_groups(&it.filter?, &self.lister.clips.by));
+        Matching { filter, ..Matching::default() }
+    }
+
+    fn all_rows(self) -> u64 {
+        self.lister.dispatch.version.root.segments.iter().map(|entry| u64::from(entry.rows)).sum()
     }
 
     /// The rows that may begin a clip, unless all may.
@@ -166,8 +215,7 @@ impl ExampleClips<'_> {
 
     /// About how many rows a [scan](Self::scan) for clips of this `length` scores, unless it would be refused.
     async fn rows_of_scan(self, length: usize) -> Result<Option<u64>> {
-        let segments = &self.lister.dispatch.version.root.segments;
-        let all_rows = segments.iter().map(|entry| u64::from(entry.rows)).sum();
+        let all_rows = self.all_rows();
         let firsts = match self.firsts() {
             Some(firsts) => self.lister.count(firsts).await?,
             None => all_rows,

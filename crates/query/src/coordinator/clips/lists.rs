@@ -6,13 +6,16 @@
 use std::cmp::Reverse;
 
 use foldhash::{HashMap, HashSet};
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
+use lakepin_nearest::SearchWork;
 use lakepin_segment::VectorColumn;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::filter::bound::{Condition, Join};
 use lakepin_segment::vector::Candidate;
 
+use super::cost;
 use crate::admission::{Reservation, Use};
 use crate::coordinator::aim::Aim;
 use crate::coordinator::any_example::searches_at_once;
@@ -62,12 +65,13 @@ pub struct ListedGroups {
 }
 
 impl<'a> NearestGroups<'a> {
-    /// Those of an `example`, whose clips must begin at one of the `firsts` if there are any.
+    /// Those of an `example`, whose clips must begin at one of the `firsts` if there are any, and go on in the `others`.
     pub fn new(
         cells: CellSearcher<'a>,
         (column, by): (VectorColumn, &'a [i32]),
         example: &'a [Vec<f32>],
         firsts: Option<Matching>,
+        others: Matching,
     ) -> Self {
         let (mut lists, weight) = (Vec::<List>::new(), 1.0 / example.len() as f64);
         // Under dot a zero row scores 0 with any other, and so adds nothing to the floor.
@@ -79,30 +83,34 @@ impl<'a> NearestGroups<'a> {
             }
         }
         let (firsts, (given, memory)) = (firsts.unwrap_or_default(), Default::default());
-        let filter = firsts.filter.as_ref().and_then(|filter| of_whole_groups(filter, by));
-        let others = Matching { filter, ..Matching::default() };
         Self { cells, column, by, firsts, others, lists, given, memory }
     }
 
-    /// How many searches a round takes at most.
-    pub fn searches(&self) -> usize {
-        self.lists.len()
-    }
-
-    /// Lists so many groups for each row.
-    pub async fn round(&mut self, depth: usize) -> Result<ListedGroups> {
+    /// Lists so many groups for each row, and takes what that [costs](cost) from the `budget`. It gives up
+    /// if it would cost more, which it judges by one search at most.
+    pub async fn round(&mut self, depth: usize, budget: &mut f64) -> Result<Option<ListedGroups>> {
+        let is_dear = |work| self.lists.len() as f64 * cost::of_search(depth, &work) > *budget;
+        if is_dear(SearchWork::default()) {
+            return Ok(None);
+        }
         let Self { cells, column, by, ref firsts, ref others, .. } = *self;
         let search = async |list: &List<'_>| {
             let aim = Aim::at_row(column, list.values.to_vec());
             let matching = if list.is_first { firsts } else { others }.clone();
-            let mut rows = cells.candidates(&aim, matching, depth, by).await?;
+            let (mut rows, work) = cells.candidates_and_work(&aim, matching, depth, by).await?;
             let floor = Candidate::keep_best(&mut rows, depth);
-            Result::Ok((rows, list.weight * floor))
+            Result::Ok((rows, list.weight * floor, work))
         };
-        let searches = self.lists.iter().map(|list| search(list).boxed()).collect_vec();
-        let mut searches = stream::iter(searches).buffered(searches_at_once(depth));
+        let mut searches = self.lists.iter().map(|list| search(list).boxed()).collect_vec();
+        let trial = OptionFuture::from(searches.pop()).await.transpose()?;
+        if trial.as_ref().is_some_and(|(.., work)| is_dear(*work)) {
+            return Ok(None);
+        }
+        let searches = stream::iter(searches).buffered(searches_at_once(depth));
+        let mut searches = stream::iter(trial.map(Ok)).chain(searches);
         let (mut sightings, mut floor) = (HashMap::<u64, Sighting>::default(), 0.0);
-        while let Some((rows, part_of_floor)) = searches.next().await.transpose()? {
+        while let Some((rows, part_of_floor, work)) = searches.next().await.transpose()? {
+            *budget -= cost::of_search(depth, &work);
             let (known, rows) = (sightings.len(), rows.iter().unique_by(|it| it.id()).enumerate());
             for (rank, it) in rows.filter(|(_, it)| !self.given.contains(&it.id())) {
                 let row = RowId { segment: it.cell.segment, number: it.row };
@@ -119,12 +127,12 @@ impl<'a> NearestGroups<'a> {
         }
         self.given.extend(sightings.keys());
         let new = sightings.into_values().sorted_unstable_by_key(|it| (Reverse(it.lead), it.row));
-        Ok(ListedGroups { new: new.map(|it| it.row).collect(), floor })
+        Ok(Some(ListedGroups { new: new.map(|it| it.row).collect(), floor }))
     }
 }
 
 /// The parts of a `filter` that test only the columns of `by`, and so hold for all rows of a clip.
-fn of_whole_groups(Predicate(filter): &Predicate, by: &[i32]) -> Option<Predicate> {
+pub fn of_whole_groups(Predicate(filter): &Predicate, by: &[i32]) -> Option<Predicate> {
     let mut parts = match filter {
         Condition::Joined(Join::All, parts) => parts.clone(),
         whole => vec![whole.clone()],
