@@ -129,17 +129,17 @@ All nodes together keep 128 MiB of groups, which is 440,000 for an example of 30
 A sweep takes time in proportion to the table, and lists need not, so both stay. Each round first makes one search, and goes on only if as much work for every row fits 40% of a sweep's cost, less what earlier rounds took. That work is counted in cells, so the choice does not depend on the machine's load.
 A sweep takes 150 ns a row and 1.5 more for each row of the example, at 64 dimensions. I assumed that both grow in proportion to the dimensions.
 
-These are the median and the greatest CPU seconds on the same table, in one run of release builds without link-time optimisation. A compiler shared the cores during the runs of the lists. The first two lines have five examples, and the others three for the lists and five for the sweep.
+These are the median and the greatest CPU seconds on the same table, in one run of release builds without link-time optimisation. Other work shared the cores, and a compiler did during the runs of the lists. The first two lines have five examples, and the others three for the lists and five for the sweep.
 
 | Example | Lists alone | With the sweep |
 |---|---|---|
-| 8 rows | 0.35, 1.8 | 0.42, 2.3 |
-| 30 rows | 3.9, 6.7 | 2.2, 2.7 |
-| 30 rows, and 100 hits | 14, over 30 | 2.4, 2.7 |
-| 30 rows under `model = 'v6'` | 12, 24 | 2.3, 2.5 |
-| 100 rows | Over 31 | 3.4, 3.9 |
+| 8 rows | 0.35, 1.8 | 0.5, 2.6 |
+| 30 rows | 3.9, 6.7 | 2.3, 2.7 |
+| 30 rows, and 100 hits | 14, over 30 | 2.5, 2.5 |
+| 30 rows under `model = 'v6'` | 12, 24 | 2.4, 2.7 |
+| 100 rows | Over 31 | 3.9, 4.2 |
 
-Four of the examples missed the deadline with the lists. The other 15 that both builds were asked had the same hits and scores. Where one search is dearer than the rest, the sweep can lose: one example of 8 rows took 2.3 s for 1.8, and one of 30 took 2.2 for 1.4.
+Four of the examples missed the deadline with the lists. The other 15 that both builds were asked had the same hits and scores. Where one search is dearer than the rest, the sweep can lose: one example of 8 rows took 2.6 s for 1.8, and one of 30 took 2.2 for 1.4.
 
 | Option | Why not |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** Where the searches would cost more, [one sweep](../clips-by-example.md#one-sweep-for-all-rows) compares every row with all rows of the example, and bounds each group. The proof is the same. On that table, examples of 30 and 100 rows take 2 to 4 CPU seconds, with any filter or limit that was tried.
 
-**Cost.** A sweep reads both layers of all vectors, so its time follows the table. It is still 4 to 30 times that of 0.6.0, whose rule gave wrong answers.
+**Cost.** A sweep reads both layers of all vectors, so its time follows the table. It is still 5 to 30 times that of 0.6.0, whose rule gave wrong answers.
 
 **Tests.** `test_w600_…` in `tests/test_clips_by_example.py` counts the searches, and checks the recall of both ways. The two tests after it cover filters, pages, metrics and a sweep that cannot keep all groups. `vector/group_gaps.rs` compares the bounds with plain minima.
