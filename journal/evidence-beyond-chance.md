@@ -30,6 +30,7 @@ The rule replaces the hasty look of [H452](bugs/H452-one-freak-cell-costs-second
 
 No threshold on their number can serve. Any that a few blurred frames pass sends all far queries of that table through it. But which marks go furthest towards the centre is the same for all queries, and follows from what a mark already stores.
 So a mounted shard copies the furthest one in 64, in that order. These are the *inward* marks. With its bearings, each stripe scores the first of them, as many as the matching marks to the power of 0.4, and their cells join the next scan.
+[A later entry](local-centres.md) measures that way to nearer centres too.
 
 The search reads up to sixteen times as deep if the later three quarters led to a hit that the ranking would have missed. While under one in 32 is read, a near miss suffices. It takes the look only where that is quicker, or where hits lie at the very end of the copy.
 

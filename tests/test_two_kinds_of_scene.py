@@ -1,10 +1,9 @@
-"""Two open bugs of recall, in tables whose scenes are of two kinds, such as simulated and real."""
+"""W601 and W781: recall in tables whose scenes are of two kinds, such as simulated and real."""
 
 import numpy as np
 import pyarrow as pa
 import pytest
 from harness import eventually, vectors
-from harness.known_bugs import known_bug
 from harness.recall import Ask, ExactSearch, unit
 
 pytestmark = pytest.mark.apart
@@ -63,8 +62,7 @@ def test_blurred_frames_of_other_scenes(lake, service):
     examples = rng.choice(np.flatnonzero(blur > 0.3), QUERIES).tolist()
     asks = [Ask(like=row, groups=scene, request={"distinct_by": "scene"}) for row in examples]
     recall = mean_recall(lake, service, "blurs", values, scene, asks)
-    with known_bug("W601", "^AssertionError"):
-        assert recall >= 0.95
+    assert recall >= 0.95
 
 
 def test_glimpses_of_the_examples_scene_in_other_scenes(lake, service):
@@ -82,5 +80,4 @@ def test_glimpses_of_the_examples_scene_in_other_scenes(lake, service):
 
     asks = map(in_other_scenes, rng.choice(len(values), QUERIES).tolist())
     recall = mean_recall(lake, service, "glimpses", values, scene, asks)
-    with known_bug("W781", "^AssertionError"):
-        assert recall >= 0.95
+    assert recall >= 0.95

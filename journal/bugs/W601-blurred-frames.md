@@ -19,22 +19,17 @@ It needs nothing new in the store, so it holds for every index that has marks.
 
 **Tests.** `blurred_frames_of_other_scenes` in `crates/corpus/tests/small.rs`, which had 0.863 before, and `more_blurred_frames_than_a_search_first_reads_marks_of`. The corpus has nine new cases, such as `blurs` and `blurred-blends`.
 
-## Still open: two kinds of scene
+## Two kinds of scene
 
-A model tester found that the fix is not enough where the scenes are of two kinds, such as simulated and real, and blur leaves each kind's look alone.
-These figures are for searches like a blurred frame, with one hit a scene, on rows of 128 dimensions under `cosine`. Their error is about 0.012.
+A model tester found that this was not enough where the scenes are of two kinds, such as simulated and real, and blur leaves each kind's look alone. Searches like a blurred frame had 0.89 to 0.93.
 
-| Table | Recall |
-|---|---|
-| 1.2M rows, on two seeds | 0.887 and 0.923 |
-| The second seed with one kind of scene | 0.998 |
-| 2.4M rows | 0.926 |
-| 1.2M rows with drifting light and twice as much blur | 0.903 |
+**Cause.** The marks were ordered by their way to the table's centre, but blur leads to the mean of the scene's kind. The way from the centre is then mostly the kind's look, so ordinary motion along that look filled the copy.
+A trace showed that the missed rows' marks were not in it, or lay far behind what was read.
 
-With a filter for other scenes, the first table has 0.929.
+**Fix.** A mark's way is measured to [each of the centres around its group](../local-centres.md), and the longest counts. That too needs nothing new in the store.
 
-**Cause.** `Tail::way_inwards` measures the way to the table's centre, but blur leads to the mean of the scene's kind. The way from the centre is then mostly the kind's look, so ordinary motion along that look competes for the 64th of the marks that a shard keeps. This comes from reading the code and from the table with one kind, and has not been traced.
+**Its twin.** Under `dot` the inward marks were not read at all, as if a row could gain nothing by leaning. But rows of length 1 rank as they do under `cosine`. `blurs:128:dot:unit` went from 0.969 to 0.999.
 
-**No fix has been tried yet.** Measuring the way towards a cell's group or region might help.
+**Cost.** Mounting a stripe takes about 30 ns more for each row, on as many threads as shards are read side by side. The reference mix reads the same.
 
-**Test.** `test_blurred_frames_of_other_scenes` in `tests/test_two_kinds_of_scene.py` expects the bug. Its table has drifting light, and ten runs had a recall of 0.87 to 0.90. It waits for the directory of cells, since similar tables had 0.96 or more before that was built.
+**Tests.** `blurred_frames_among_kinds_of_scene` in `crates/corpus/tests/small.rs`, which had 0.894 before, and `test_blurred_frames_of_other_scenes` in `tests/test_two_kinds_of_scene.py`, which had 0.87 to 0.90.

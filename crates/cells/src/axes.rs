@@ -141,6 +141,10 @@ vectorised! {
     }
 }
 
+pub fn minus(one: &[f32], other: &[f32]) -> Vec<f32> {
+    one.iter().zip(other).map(|(one, other)| one - other).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

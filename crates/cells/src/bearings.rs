@@ -5,8 +5,9 @@ use lakepin_nearest::{Bearings, Direction, Seed, Tier};
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::residual;
 
-use crate::axes::add;
+use crate::axes::{add, minus};
 use crate::census::reach;
+use crate::centres::Centres;
 use crate::codes::Anchor;
 use crate::direction::direction;
 use crate::matching::Matches;
@@ -54,6 +55,12 @@ impl Stripe<'_> {
             let direction = Direction::of(values);
             Seed { full_agreement: marking.full_agreement(direction.values()), direction }
         };
+        let centres = Centres::of_region(self.tree, groups.regions.nearest(&point));
+        let centres =
+            centres.around(&point, 0.0).into_iter().map(|it| space.rotated(it)).collect_vec();
+        let scene =
+            |centre: &Vec<f32>| seed(whitening.whiten(&residual(rotated, centre), space.unit));
+        let nearest_centre = centres.last().filter(|_| space.axis().is_none());
         let largest = self.lists().max_by_key(|lists| lists.count(Tier::Bulk));
         let entries: u64 = self.members.iter().map(|it| u64::from(it.shard.entries())).sum();
         let [residual_length, group_length] = [&from_cell, &from_group].map(length);
@@ -82,7 +89,8 @@ impl Stripe<'_> {
             from_group: seed(whitened),
             residual_length,
             group_length,
-            from_centre: seed(whitening.whiten(&from_centre, space.unit)),
+            from_centres: centres.iter().map(scene).collect(),
+            nearest_centre: nearest_centre.map(|it| length(&minus(rotated, it))),
             centre_distance: length(&point) * space.unit,
         })
     }

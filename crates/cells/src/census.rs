@@ -16,12 +16,18 @@ impl Stripe<'_> {
         let of_shards = self.lists().map(|lists| Census {
             marks: Tier::ALL.map(|tier| lists.count(tier).into()),
             recurring: Tier::ALL.map(|it| lists.recurrence(it) * lists.count(it) as f32),
-            inward: lists.inward.count().into(),
+            inward: 0,
             radial: lists.radial.into(),
             bytes: lists.bytes as u64,
             long,
         });
-        of_shards.sum()
+        let inward = self.members.iter().filter_map(|it| it.shard.inward(self.tree));
+        let inward = inward.map(|it| Census {
+            inward: it.lists.count().into(),
+            bytes: it.lists.bytes() as u64,
+            ..Census::default()
+        });
+        of_shards.chain(inward).sum()
     }
 
     /// How many marks of a `tier` its largest shard has.

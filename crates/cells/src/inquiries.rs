@@ -28,13 +28,12 @@ impl Stripe<'_> {
                 report.bearings =
                     self.bearings(&request.rotated(), background.as_deref(), &matches);
                 report.inward = report.bearings.as_ref().and_then(|bearings| {
-                    let (depth, most) =
-                        (self.first_depth(bearings, &inquiry.rule), inquiry.rule.first_cells);
-                    self.inward(search, &matches, depth, most)
+                    let reading = self.first_reading(bearings, &inquiry.rule);
+                    self.inward(search, &matches, &reading, inquiry.rule.first_cells)
                 });
             }
-            &Some(OfMarks::Inward(depth)) => {
-                report.inward = self.inward(search, &matches, depth, usize::MAX);
+            Some(OfMarks::Inward(reading)) => {
+                report.inward = self.inward(search, &matches, reading, usize::MAX);
             }
             Some(OfMarks::Probes(probes)) => {
                 report.probed = self.probe(request, &matches, probes)?

@@ -1,45 +1,54 @@
-//! Scores the first of a stripe's [inward marks](crate::marks::ShardMarks::inward).
+//! Scores the first of a stripe's [inward marks](crate::marks::InwardMarks), and sifts the others.
 
-use lakepin_nearest::{Bearings, InwardCell, InwardReport, PROBED_POWER, Rule};
+use lakepin_nearest::{Bearings, InwardCell, InwardReading, InwardReport, PROBED_POWER, Rule};
 
 use crate::candidates::{Scorer, SiftedMarks};
 use crate::matching::{CellSearch, Matches};
 use crate::stripe::Stripe;
 
 impl Stripe<'_> {
-    /// The share of them that is read with its `bearings`. The matches among those grow as a first
-    /// probe's marks would on a table of just the matches.
-    pub(crate) fn first_depth(&self, bearings: &Bearings, rule: &Rule) -> f32 {
+    /// What is read of them with its `bearings`. The matches among those grow as a first probe's marks would on a
+    /// table of just the matches. A sifting that reads more than such a probe waits until the hits show that it is needed.
+    pub(crate) fn first_reading(&self, bearings: &Bearings, rule: &Rule) -> InwardReading {
         let (Bearings { census, matching_share, .. }, stripes) =
             (bearings, self.tree.stripes as f32);
         let wanted = rule.scored_inward
             * (stripes * matching_share * census.total()).powf(PROBED_POWER)
             / stripes;
-        (wanted / (matching_share * census.inward as f32)).min(1.0)
+        let depth = (wanted / (matching_share * census.inward as f32)).min(1.0);
+        let scenes = bearings.from_centres.iter().map(|it| it.direction.clone());
+        let sifted = self.members.iter().filter_map(|it| it.shard.inward(self.tree));
+        let sifted = sifted.map(|it| it.sifted as usize * scenes.len()).sum::<usize>() as f32;
+        let is_brief = sifted * stripes
+            <= rule.bulk_depth * rule.probed_marks * (stripes * census.total()).powf(PROBED_POWER);
+        InwardReading { depth, scenes: scenes.filter(|_| is_brief).collect() }
     }
 
-    /// The best cells of those up to some `depth` that may hold a hit of a `search`, and so many at `most`.
-    /// Under dot, a row gains nothing by lying nearer to the centre.
+    /// The best cells of some `reading` that may hold a hit of a `search`, and so many at `most`.
     pub(crate) fn inward(
         &self,
         CellSearch { request, inquiry, .. }: &CellSearch,
         matches: &[Matches],
-        depth: f32,
+        reading: &InwardReading,
         most: usize,
     ) -> Option<InwardReport> {
-        let marking = self.tree.marking().filter(|_| self.tree.space.axis().is_none())?;
+        let (marking, depth) = (self.tree.marking()?, reading.depth);
         let (scorer, cut) =
             (Scorer::new(self.tree, marking, request), request.keys()(request.ceiling));
-        let (mut cells, mut marks_read) = (Vec::new(), 0);
+        let (mut cells, mut marks_read, mut has_unsifted) = (Vec::new(), 0, false);
         for (member, matches) in self.members.iter().zip(matches).filter(|it| it.1.count() > 0) {
-            let Some(marks) = member.shard.marks().map(|it| &it.inward) else { continue };
-            let all = marks.count() as f32;
-            let first = (0..marks.count().min((depth * all).ceil() as u32)).map(|it| (it, 0.0));
-            let first = marks.by_shard(&first.collect()).remove(0);
-            marks_read += first.len() as u64;
-            let sifted = SiftedMarks::of(&first, matches, f32::INFINITY);
-            scorer.sight((member, marks, &Default::default()), &sifted, |number, it| {
-                let (floor, depth) = (it.floor(inquiry.rule.inward_margin), number as f32 / all);
+            let Some(inward) = member.shard.inward(self.tree) else { continue };
+            let (marks, all) = (&inward.lists, inward.lists.count() as f32);
+            let end = marks.count().min((depth * all).ceil() as u32);
+            let chosen = (0..end).chain(inward.pointing(end, &reading.scenes));
+            let chosen = marks.by_shard(&chosen.map(|it| (it, 0.0)).collect()).remove(0);
+            let sifted = inward.sifted.saturating_sub(end);
+            marks_read += u64::from(end) + u64::from(sifted) * reading.scenes.len() as u64;
+            has_unsifted |= sifted > 0 && reading.scenes.is_empty();
+            let matching = SiftedMarks::of(&chosen, matches, f32::INFINITY);
+            scorer.sight((member, marks, &Default::default()), &matching, |number, it| {
+                let floor = it.floor(inquiry.rule.inward_margin);
+                let depth = (number < end).then_some(number as f32 / all);
                 cells.extend((floor <= cut).then_some(InwardCell { cell: it.cell, floor, depth }));
             });
         }
@@ -47,6 +56,6 @@ impl Stripe<'_> {
         let left_out =
             (cells.len() > most).then(|| cells.select_nth_unstable_by(most, by_floor).1.floor);
         cells.truncate(most);
-        Some(InwardReport { cells, left_out, depth, marks_read })
+        Some(InwardReport { cells, left_out, depth, has_unsifted, marks_read })
     }
 }

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::arrays;
 use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
-use crate::marks::{self, MarkLists, ShardMarks, StoredLists};
+use crate::leans;
+use crate::marks::{self, Gauge, InwardMarks, MarkLists, ShardMarks, StoredLists};
 use crate::outliers::Outliers;
 use crate::ranks::last_places;
 use crate::set_store::SetStore;
@@ -74,6 +75,7 @@ pub struct Shard {
     /// The entries of each segment.
     by_segment: OnceLock<Vec<Vec<u32>>>,
     wide: OnceLock<Vec<Wide>>,
+    inward: OnceLock<Option<InwardMarks>>,
 }
 
 /// A shard never changes, so its name stands for all of it.
@@ -113,9 +115,18 @@ impl Shard {
         let outliers = Outliers::new(&outliers, &starts, first.rows);
         let marks = marks.zip(header.marks.as_ref());
         let marks = marks.map(|(lists, stored)| ShardMarks::new(lists, stored, count));
-        let (by_segment, wide) = Default::default();
-        let shard =
-            Self { id: object.id, header, starts, layers, marks, outliers, by_segment, wide };
+        let (by_segment, wide, inward) = Default::default();
+        let shard = Self {
+            id: object.id,
+            header,
+            starts,
+            layers,
+            marks,
+            outliers,
+            by_segment,
+            wide,
+            inward,
+        };
         let is_named = |entry| (shard.cell_of(entry).0 as usize) < shard.segments().len();
         (0..shard.entries()).all(is_named).then_some(shard).ok_or_else(contradiction)
     }
@@ -190,6 +201,31 @@ impl Shard {
     pub(crate) fn wide(&self, tree: &Tree) -> &[Wide] {
         self.wide
             .get_or_init(|| wide::entries(tree, self.layers(), self.groups().start, &self.starts))
+    }
+
+    /// Whether it may have been written for a `tree`.
+    pub(crate) fn fits(&self, tree: &Tree) -> bool {
+        self.header.width == tree.space.width()
+            && (self.entries() == 0 || self.layers()[0].signs == tree.space.head())
+            && self.groups().end <= tree.groups.len()
+    }
+
+    /// Finds its inward marks for its `tree`, which the first search would otherwise do. That takes about 3 µs an entry.
+    pub fn find_inward_marks(&self, tree: &Tree) {
+        self.inward(tree);
+    }
+
+    pub(crate) fn inward(&self, tree: &Tree) -> Option<&InwardMarks> {
+        let find = || {
+            let (marking, (lists, place)) = (tree.marking()?, self.marks()?.place());
+            if !self.fits(tree) || lists.axes() != marking.axes() {
+                return None;
+            }
+            let gauge = Gauge::new(&tree.space, marking, (&lists, place), self.entries());
+            let leans = leans::of(tree, gauge, self.layers(), self.groups().start, &self.starts);
+            Some(InwardMarks::of(leans, (&lists, place), tree.space.axis().is_some()))
+        };
+        self.inward.get_or_init(find).as_ref()
     }
 
     pub(crate) fn entries_of_segment(&self, number: usize) -> &[u32] {

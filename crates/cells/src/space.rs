@@ -82,13 +82,18 @@ impl Space {
     pub fn point(&self, mut rotated: Vec<f32>) -> Vec<f32> {
         let pairs = rotated.iter_mut().zip(&self.centre);
         pairs.for_each(|(value, centre)| *value = self.length(*value - centre));
+        self.turned(rotated)
+    }
+
+    /// A `rotated` direction on the points' axes.
+    pub fn turned(&self, mut rotated: Vec<f32>) -> Vec<f32> {
         if let FrameOfReference::Principal(axes) = &self.frame {
             axes.turn(&mut rotated);
         }
         rotated
     }
 
-    /// The inverse of that.
+    /// The rotated vector of a `point`.
     pub fn rotated(&self, mut point: Vec<f32>) -> Vec<f32> {
         if let FrameOfReference::Principal(axes) = &self.frame {
             axes.turn_back(&mut point);

@@ -51,8 +51,8 @@ impl Stripe<'_> {
         let Self { tree, number, members } = self;
         let fits = |Member { shard, indexes, supplements }: &Member| {
             let (all, own) = (tree.groups.of_stripe(*number), shard.groups());
-            (shard.header.width, shard.segments().len()) == (tree.space.width(), indexes.len())
-                && (shard.entries() == 0 || shard.layers()[0].signs == tree.space.head())
+            shard.fits(tree)
+                && shard.segments().len() == indexes.len()
                 && supplements.iter().all(|it| it.shard() == shard.id)
                 && all.start <= own.start
                 && own.end <= all.end

@@ -5,6 +5,8 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result};
 use lakepin_segment::vector::Metric;
 
+use crate::tables::Looks;
+
 /// Every case that needs no outside data. `real`, `blends` and `blurred-blends` do.
 #[rustfmt::skip]
 pub const CASES: &[&str] = &[
@@ -23,6 +25,11 @@ pub const CASES: &[&str] = &[
     "faint-glimpses:l2", "drifts", "drifts:dot", "rare-drifts", "homes-3", "homes-10", "homes-30",
     "homes-30:l2", "homes-100", "homes-300", "rare-homes-3", "rare-homes-10:l2", "rare-homes-30",
     "blurs", "blurs:l2:128", "many-blurs", "rare-blurs", "even-blurs", "faint-blurs", "blurred-reference",
+    "blurs:128:looks=lit", "blurs:768:looks=far", "blurs:128:looks=nested", "blurs:64:l2:looks=unequal",
+    "blurs:128:looks=gradual", "blurs:128:looks=30", "blurs:128:dot:unit",
+    "views", "views:looks=2", "views:l2:looks=lit", "views:768:looks=unequal", "views:dot:unit:looks=2",
+    "no-views", "few-views:looks=far", "rare-views:looks=nested", "faint-views", "many-views",
+    "steady-views:64:l2:looks=2", "reflections:looks=2", "glimpses:looks=gradual",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
     "exposure:l2", "short-exposure:l2", "short-exposure:dot", "rare-exposure:l2", "flicker",
@@ -43,9 +50,11 @@ pub struct Case {
     pub(crate) dimensions: Option<usize>,
     pub(crate) order: ArrivalOrder,
     pub(crate) commits: Option<Commits>,
+    pub(crate) looks: Option<Looks>,
     pub(crate) has_deletes: bool,
     pub(crate) is_joined: bool,
     pub(crate) varies_lengths: bool,
+    pub(crate) has_unit_rows: bool,
     pub(crate) has_moved_kinds: bool,
 }
 
@@ -70,6 +79,8 @@ impl Case {
 l2, dot      The metric, in place of cosine
 768          Any number gives the dimensions
 lengths      Lengths differ by half between episodes, and by a tenth within
+unit         All rows have the length 1
+looks=N      The stations are of N kinds. Or N is far, nested, unequal, gradual or lit
 shuffled     Rows arrive in no order
 streams[=N]  6,667 robots, or N, send their frames in turn
 commits      Small commits of clips come last, and more kinds aim at them
@@ -90,9 +101,11 @@ impl FromStr for Case {
             dimensions: None,
             order: ArrivalOrder::Streams(1),
             commits: None,
+            looks: None,
             has_deletes: false,
             is_joined: false,
             varies_lengths: false,
+            has_unit_rows: false,
             has_moved_kinds: false,
         };
         for option in parts {
@@ -101,6 +114,7 @@ impl FromStr for Case {
                 "l2" => case.metric = Metric::L2,
                 "dot" => case.metric = Metric::Dot,
                 "lengths" => case.varies_lengths = true,
+                "unit" => case.has_unit_rows = true,
                 "shuffled" => case.order = ArrivalOrder::Shuffled,
                 "streams" => case.order = ArrivalOrder::Streams(6667),
                 "commits" => case.commits = Some(Commits::NewClips),
@@ -108,9 +122,10 @@ impl FromStr for Case {
                 "deletes" => case.has_deletes = true,
                 "joined" => case.is_joined = true,
                 "moved" => case.has_moved_kinds = true,
-                _ => match option.strip_prefix("streams=") {
-                    Some(count) => case.order = ArrivalOrder::Streams(number(count)?),
-                    None => case.dimensions = Some(number(option)?),
+                _ => match option.split_once('=') {
+                    Some(("streams", count)) => case.order = ArrivalOrder::Streams(number(count)?),
+                    Some(("looks", name)) => case.looks = Some(name.parse()?),
+                    _ => case.dimensions = Some(number(option)?),
                 },
             }
         }

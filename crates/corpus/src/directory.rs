@@ -77,6 +77,7 @@ impl Directory {
         let tree = Tree::open(&index.reads(), objects[0])?;
         let open = |object: &ObjectRef| Shard::open(&index.reads(), *object);
         let shards = objects[1..].par_iter().map(open).collect::<Result<Vec<_>>>()?;
+        shards.par_iter().for_each(|shard| shard.find_inward_marks(&tree));
         for stripe in shards.chunks(shape.shards as usize) {
             Shard::join_marks(stripe, usize::MAX);
         }

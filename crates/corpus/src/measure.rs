@@ -18,7 +18,7 @@ use crate::index::{CorpusIndex, Prepared};
 use crate::kept::TableFolder;
 use crate::kinds::ExamplePicker;
 use crate::layout::RowLayout;
-use crate::math::scale;
+use crate::math::{normalise, scale};
 use crate::query::CorpusQuery;
 use crate::random::Seed;
 use crate::search::{SearchWay, Ways, search};
@@ -188,6 +188,12 @@ fn right_hits(
 fn table_of(case: &Case, settings: &Settings) -> Result<(CorpusTable, RowLayout)> {
     let table = tables::table(&case.table, settings.rows, case.dimensions, Seed(settings.seed))?;
     let mut table = table.usual_kinds();
+    if let Some(looks) = case.looks {
+        table = looks.on(table);
+    }
+    if case.has_unit_rows {
+        table = table.each_row("unit", |_, _, row| normalise(row));
+    }
     if case.varies_lengths {
         table = with_varied_lengths(table);
     }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use lakepin_sandbox::world::{VectorModel, World};
 use rayon::prelude::*;
@@ -48,7 +49,7 @@ pub struct CorpusTable {
     /// The episodes, if they are kept.
     kept: Vec<Vec<f32>>,
     /// Each episode's value of the column `class`.
-    pub class: Box<dyn Fn(usize) -> usize + Sync>,
+    pub class: Arc<dyn Fn(usize) -> usize + Send + Sync>,
     pub late: Option<Late>,
     pub kinds: Vec<(String, MakeQuery)>,
 }
@@ -89,7 +90,7 @@ impl CorpusTable {
             frames: Box::new(frames),
             some_frames: None,
             kept: Vec::new(),
-            class: Box::new(|_| 0),
+            class: Arc::new(|_| 0),
             late: None,
             kinds: Vec::new(),
         }

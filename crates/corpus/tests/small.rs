@@ -158,7 +158,7 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (264_000, 2190, 4.9));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (319_000, 2190, 5.6));
 }
 
 /// W143.
@@ -172,14 +172,14 @@ fn episodes_that_start_alike() {
 #[test]
 fn a_larger_spread_refutes_the_curve_where_one_cell_may_not() {
     let flags = "--rows=1000000 --seed=302 --queries=40 --rule=vain_spreads=1e-8";
-    hold_with(flags, "resets", "^new$", (385_000, 3350, 5.8));
+    hold_with(flags, "resets", "^new$", (430_000, 3720, 5.8));
 }
 
 /// W580. The segments are so many that no look is taken for saving time.
 #[test]
 fn faint_glimpses_where_the_closer_look_is_dear() {
     let flags = "--rows=3000000 --segment-rows=1000 --seed=8103 --queries=60 --ranker=cheapest";
-    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (722_000, 5060, 5.7));
+    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (800_000, 5060, 6.3));
 }
 
 /// H456.
@@ -203,11 +203,25 @@ fn more_blurred_frames_than_a_search_first_reads_marks_of() {
     hold_with(flags, "blurs", "^blurred.*station", (282_000, 2560, 6.7));
 }
 
+/// W601.
+#[test]
+fn blurred_frames_among_kinds_of_scene() {
+    let flags = "--rows=1200000 --seed=305 --queries=50 --ranker=cheapest";
+    hold_with(flags, "blurs:128:looks=lit", "^blurred.*station", (121_000, 840, 6.4));
+}
+
+/// W781.
+#[test]
+fn glimpses_among_kinds_of_scene() {
+    let flags = "--rows=1200000 --seed=305 --queries=80 --ranker=cheapest --stripes=2 --shards=2";
+    hold_with(flags, "views:l2:looks=2", "^like, other stations$", (245_000, 1300, 7.0));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
     let flags = "--rows=3000000 --queries=100 --ranker=cheapest";
-    hold_with(flags, "homes-30", "^sampled", (86_000, 1140, 5.4));
+    hold_with(flags, "homes-30", "^sampled", (172_000, 1140, 6.0));
 }
 
 /// W226.

@@ -5,7 +5,7 @@ use lakepin_segment::RowSet;
 use lakepin_segment::vector::{CellId, Effort, ScanRound, packed};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bearings, MarkProbe, Probed, Rule};
+use crate::{Bearings, Direction, MarkProbe, Probed, Rule};
 
 /// What is to be done next. Its two parts can be done at the same time.
 #[derive(Debug, Clone, Default)]
@@ -39,8 +39,8 @@ pub enum OfMarks {
     },
     /// Nothing but a further [`spread`](StripeReport::spread).
     Spread,
-    /// All cells that may hold a hit, by this share of its inward marks.
-    Inward(f32),
+    /// All cells that may hold a hit, by its inward marks.
+    Inward(InwardReading),
     /// What each of these finds.
     Probes(Vec<MarkProbe>),
 }
@@ -67,6 +67,15 @@ pub struct StripeReport {
     pub probed: Vec<Probed>,
 }
 
+/// Which of a stripe's inward marks are scored.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct InwardReading {
+    /// All within this share.
+    pub depth: f32,
+    /// Those behind it are sifted for any that point to one of these.
+    pub scenes: Vec<Direction>,
+}
+
 /// A cell to which an inward mark may lead.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct InwardCell {
@@ -74,8 +83,8 @@ pub struct InwardCell {
     pub cell: CellId,
     /// The best key that a row of the mark may have.
     pub floor: f64,
-    /// The share of the inward marks that lie before this one.
-    pub depth: f32,
+    /// The share of the inward marks that lie before this one, unless it was sifted out.
+    pub depth: Option<f32>,
 }
 
 /// What a stripe found among the first of its inward marks.
@@ -87,7 +96,9 @@ pub struct InwardReport {
     pub left_out: Option<f64>,
     /// The share of its inward marks that it read.
     pub depth: f32,
-    /// How many those were.
+    /// Whether some behind that lean beyond chance, and were not sifted.
+    pub has_unsifted: bool,
+    /// How many marks it read.
     pub marks_read: u64,
 }
 

@@ -32,8 +32,8 @@ mod tests;
 mod trail;
 
 pub use calls::{
-    CellListing, Inquiry, InwardCell, InwardReport, ListedCell, OfMarks, Prospect, SearchStep,
-    StripeReport,
+    CellListing, Inquiry, InwardCell, InwardReading, InwardReport, ListedCell, OfMarks, Prospect,
+    SearchStep, StripeReport,
 };
 pub use cost::{Coverage, SearchedSize};
 pub use forecast::Forecast;

@@ -89,9 +89,9 @@ pub struct Census {
     pub marks: [u64; TIERS],
     /// How many of those are like another beyond all chance, in another group and episode.
     pub recurring: [f32; TIERS],
-    /// How many are kept apart as *inward*, since their rows lie furthest towards the table's centre.
+    /// How many are kept apart as *inward*, since their rows lie furthest towards a centre.
     pub inward: u64,
-    /// How many are *radial*: most of the way from their centroids to their rows leads towards that centre.
+    /// How many are *radial*: most of the way from their centroids to their rows leads towards the table's centre.
     pub radial: u64,
     /// The memory that they take.
     pub bytes: u64,

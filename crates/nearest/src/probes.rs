@@ -82,9 +82,12 @@ pub struct Bearings {
     pub group_length: f64,
     /// The same when it is whitened.
     pub whitened_length: f32,
-    /// Its residual from the table's centre, which holds its scene too.
-    pub from_centre: Seed,
-    /// Its distance from that centre.
+    /// Its residuals from the table's centre and from any much nearer ones, such as that of its kind of scene. These
+    /// hold its scene too.
+    pub from_centres: Vec<Seed>,
+    /// Its distance from the last of those, unless keys are no distances.
+    pub nearest_centre: Option<f64>,
+    /// Its distance from the table's centre.
     pub centre_distance: f64,
     /// The residual that has the greatest product with it, if it is remote.
     pub of_product: Option<Seed>,

@@ -1,28 +1,82 @@
-//! The marks whose rows lie furthest towards the table's centre from their cells, as blurred or dim frames do.
+//! The marks whose rows [lean](super::leaning) furthest towards a centre, as blurred or dim frames do.
 //!
-//! Such rows are nearer to all queries, but each cell has its own way to the centre, so no direction finds them.
-//! A mounted shard therefore copies their marks side by side, and a probe reads them from the start.
+//! Such rows are nearer to all queries around that centre, but each cell has its own way there, so no direction finds
+//! them. A mounted shard therefore copies their marks side by side, and a search scores them from the start.
+//!
+//! A row leans so too while another scene hides a part of its own. It is then a hit for that scene alone, wherever
+//! it lies among the others. So where more marks lean than chance explains, a search also *sifts* all of those for the
+//! ones that point to its scene.
+
+use std::f32::consts::FRAC_2_PI;
 
 use itertools::Itertools;
+use lakepin_nearest::Direction;
 
+use super::aim::Rounded;
+use super::leaning::Lean;
 use super::lists::MarkLists;
-use super::mark::{Half, Tail};
+use super::mark::{GREATEST_BIAS, Half, Tail};
 
-/// One in so many of a shard's marks is copied.
-const ONE_IN: usize = 64;
+/// At least one in so many of a shard's stretches is copied, and at most one in so many.
+const ONE_IN: [usize; 2] = [64, 8];
+/// Marks lean beyond chance as far as they are so many times as many as their mirror images, and so many deviations more.
+const BEYOND_CHANCE: (f32, f32) = (4.0, 3.0);
+/// Others of their sort are hidden among those of chance, so this many times as many are sifted.
+const SIFTED: usize = 2;
+/// A mark points to a scene if it seems to have this cosine. A glimpse has about twice as much.
+const POINTING: f32 = 0.25;
 
-/// The inward marks of one shard's `lists`, those that go furthest first.
-///
-/// A mark is of its stretch's mean, which blur that comes and goes moves half as far as the row at its height.
-/// So each copy goes twice as far beyond the last as its mark does.
-pub(super) fn of(lists: &MarkLists) -> MarkLists {
-    let tails = lists.tails();
-    let ways = (0..).zip(tails).filter_map(|(number, tail)| Some((tail.way_inwards()?, number)));
-    let further = |a: &(f32, u32), b: &(f32, u32)| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1));
-    let furthest = ways.k_smallest_relaxed_by(tails.len().div_ceil(ONE_IN), further).collect_vec();
-    let last = furthest.last().map_or(0.0, |(way, _)| *way);
-    lists.copy_of(furthest.iter().map(|&(way, number)| {
-        let tail = tails[number as usize];
-        (number, Tail { bias: Half::of(tail.bias.get() - (way - last)), ..tail })
-    }))
+/// Those of one shard.
+pub struct InwardMarks {
+    /// Those that go furthest come first.
+    pub lists: MarkLists,
+    /// How many are to be sifted.
+    pub sifted: u32,
+}
+
+impl InwardMarks {
+    /// Those of a shard whose marks have these `leans`, and this `place` in some `lists`.
+    ///
+    /// A mark is of its stretch's mean, which blur that comes and goes moves half as far as the row at its height.
+    /// So each copy goes twice as far beyond the last as its mark does. Under dot, that makes it longer.
+    pub fn of(leans: Vec<Lean>, (lists, place): (&MarkLists, usize), is_dot: bool) -> Self {
+        let [fewest, most] = ONE_IN.map(|it| leans.len().div_ceil(it));
+        let mirrored = leans.iter().map(|it| it.mirrored);
+        let mirrored = mirrored.k_largest_relaxed_by(most, f32::total_cmp).collect_vec();
+        let mut furthest = leans
+            .into_iter()
+            .k_largest_relaxed_by(most, |a, b| a.way.total_cmp(&b.way))
+            .collect_vec();
+        let is_beyond_chance = |(place, lean): &(usize, &Lean)| {
+            let (count, (times, deviations)) = ((place + 1) as f32, BEYOND_CHANCE);
+            let others = mirrored.partition_point(|it| *it >= lean.way);
+            count >= times * others as f32 + deviations * count.sqrt()
+        };
+        let beyond = furthest.iter().enumerate().rfind(is_beyond_chance).map_or(0, |it| it.0 + 1);
+        let sifted = most.min(SIFTED * beyond);
+        furthest.truncate(sifted.max(fewest));
+        let last = furthest.last().map_or(0.0, |it| it.way);
+        let copy = |lean: &Lean| {
+            let mut tail = lists.tails()[lean.number as usize];
+            let hope = (lean.worth * (lean.way - last)).min(GREATEST_BIAS as f32);
+            match is_dot {
+                true => tail.along = Half::of(tail.along.get() + hope / 2.0 / lean.squared_length),
+                false => tail.bias = Half::of(tail.bias.get() - hope),
+            }
+            let entry = tail.entry() - lists.first_entries[place];
+            (lean.number, Tail { entry: entry.to_le_bytes(), ..tail })
+        };
+        Self { lists: lists.copy_of(furthest.iter().map(copy)), sifted: sifted as u32 }
+    }
+
+    /// The numbers of the sifted ones from `start` on that point to any of some `scenes`, in ascending order.
+    pub fn pointing(&self, start: u32, scenes: &[Direction]) -> Vec<u32> {
+        let least = POINTING * (FRAC_2_PI * self.lists.axes as f32).sqrt();
+        let numbers = (start..self.sifted).take_while(|_| !scenes.is_empty()).collect_vec();
+        let of_scene = |scene: &Direction| {
+            let products = Rounded::new(scene.values()).products(self.lists.signs(), &numbers);
+            (start..).zip(products).filter(|(_, product)| *product >= least).map(|it| it.0)
+        };
+        scenes.iter().map(of_scene).kmerge().dedup().collect()
+    }
 }

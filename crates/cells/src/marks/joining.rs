@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use bytes::BufMut;
 use itertools::Itertools;
 
-use super::inward;
 use super::keys::KeyShape;
 use super::lines::SignLine;
 use super::lists::{MarkLists, StoredLists, lists_in};
@@ -19,8 +18,6 @@ pub struct ShardMarks {
     shapes: [KeyShape; TIERS],
     counts: [u32; TIERS],
     recurrences: [f32; TIERS],
-    /// A copy of those that [are inward](inward).
-    pub inward: MarkLists,
     /// How many [are radial](Tail::is_radial).
     pub radial: u32,
     /// The memory that they take.
@@ -34,11 +31,9 @@ impl ShardMarks {
     /// Those of a shard of so many `entries`, which has `stored` these `lists`.
     pub fn new(lists: MarkLists, stored: &StoredLists, entries: u32) -> Self {
         let &StoredLists { shapes, recurrences, radial, .. } = stored;
-        let (counts, inward) =
-            (Tier::ALL.map(|it| lists.marks_of(it).len() as u32), inward::of(&lists));
-        let bytes = lists.bytes() + inward.bytes();
+        let (counts, bytes) = (Tier::ALL.map(|it| lists.marks_of(it).len() as u32), lists.bytes());
         let place = RwLock::new((Arc::new(lists), 0));
-        Self { shapes, counts, recurrences, inward, radial, bytes, entries, place }
+        Self { shapes, counts, recurrences, radial, bytes, entries, place }
     }
 
     /// The lists that hold them now, and which of those lists' shards this is.

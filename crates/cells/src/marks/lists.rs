@@ -109,6 +109,11 @@ impl MarkLists {
         Self { first_entries: vec![0], starts: Vec::new(), bounds, signs, tails, ..*self }
     }
 
+    /// How many signs each has.
+    pub(crate) fn axes(&self) -> usize {
+        self.axes
+    }
+
     /// How many there are.
     pub(crate) fn count(&self) -> u32 {
         self.bounds[TIERS]

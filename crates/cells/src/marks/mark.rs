@@ -8,6 +8,9 @@ use lakepin_segment::vector::MarkedPiece;
 
 use crate::codes::upper_half;
 
+/// No bias is larger, so that scores stay finite.
+pub(super) const GREATEST_BIAS: f64 = 1e30;
+
 /// The upper half of a float.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Pod, Zeroable)]
 #[repr(C)]
@@ -47,10 +50,8 @@ impl Tail {
         self.step.get().is_sign_negative()
     }
 
-    /// About how much nearer to the table's centre a stretch's rows lie than their centroid does, in squares.
-    /// [`super::Gains`] has the sum, and the centroid is taken to lie at the usual distance of 1.
-    pub fn way_inwards(&self) -> Option<f32> {
-        matches!(self.piece(), MarkedPiece::Stretch(_)).then(|| -self.bias.get() - self.along.get())
+    pub fn is_of_stretch(&self) -> bool {
+        matches!(self.piece(), MarkedPiece::Stretch(_))
     }
 
     /// The last few stretches of a cell in which every row is one share a number.

@@ -7,14 +7,11 @@ use lakepin_segment::vector::{CellOutline, MarkedPiece, residual};
 
 use super::filing::{FiledMark, Unfiled};
 use super::keys::winners;
-use super::mark::{Half, Tail, Tier};
+use super::mark::{GREATEST_BIAS, Half, Tail, Tier};
 use super::marking::Marking;
 use crate::axes::add;
 use crate::codes::put_signs;
 use crate::space::Space;
-
-/// No bias is larger, so that scores stay finite.
-const GREATEST_BIAS: f64 = 1e30;
 
 pub struct MarkMaker<'a> {
     space: &'a Space,

@@ -7,7 +7,7 @@
 use fastrand::Rng;
 use itertools::{Itertools, izip};
 use lakepin_segment::vector::kernels::{
-    FlatRows, byte_products, dot, hadamard_of_products, quantise,
+    FlatRows, add_bytes, byte_products, dot, hadamard_of_products, quantise,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::MOST_AXES;
 use crate::axes::add;
 use crate::direction::direction;
+use crate::space::Space;
 
 /// Of longer vectors, only so many values count. They are rotated, so those are as good as any.
 const MOST_INPUTS: usize = 1024;
@@ -72,6 +73,16 @@ impl Whitening {
         self.whitens.times(residual, unit)
     }
 
+    /// What whitens the way between two points of a `space`, without turning that back first.
+    pub(super) fn of_points(&self, space: &Space) -> Matrix {
+        let Matrix { bytes, steps } = &self.whitens;
+        Matrix::new(bytes.chunks(bytes.len() / steps.len()).zip(steps).map(|(bytes, step)| {
+            let mut row = vec![0.0; space.width()];
+            add_bytes(&mut row, bytemuck::cast_slice(bytes), *step);
+            space.turned(row)
+        }))
+    }
+
     pub fn colour(&self, query: &[f32], unit: f64) -> Vec<f32> {
         self.colours.times(query, unit)
     }
@@ -95,7 +106,7 @@ pub fn turn(values: &mut [f32], signs: &[f32]) {
 
 /// Rows at one byte a value, so that products are the same on every processor.
 #[derive(Debug, Serialize, Deserialize)]
-struct Matrix {
+pub(super) struct Matrix {
     bytes: bytes::Bytes,
     steps: Vec<f32>,
 }
@@ -112,7 +123,7 @@ impl Matrix {
     }
 
     /// Its product with the start of `vector`, divided by `unit`.
-    fn times(&self, vector: &[f32], unit: f64) -> Vec<f32> {
+    pub fn times(&self, vector: &[f32], unit: f64) -> Vec<f32> {
         let rows = FlatRows { bytes: &self.bytes, stride: self.bytes.len() / self.steps.len() };
         let (mut bytes, mut sums) = (vec![0; rows.stride], vec![0; self.steps.len()]);
         let step = f64::from(quantise(&vector[..rows.stride], &mut bytes).step) / unit;

@@ -1,6 +1,8 @@
 //! The joint states of several kinds of robot in one layout, padded with zeros. A right arm's cells are wide, and so
 //! are hoped for most, but do not vary at all along a left arm's state.
 
+use std::sync::Arc;
+
 use crate::math::{add, plus, scale};
 use crate::query::CorpusQuery;
 use crate::random::Rng;
@@ -81,7 +83,7 @@ pub fn arms(size: TableSize, robots: Robots) -> CorpusTable {
     let [one, sampled, two] = [(); 3].map(|()| left_arm.clone());
     let mut table =
         CorpusTable::new(size, FRAMES, move |episode, rng, rows| fill(class(episode), rng, rows));
-    table.class = Box::new(class);
+    table.class = Arc::new(class);
     table
         .kind("left arm", move |_, rng| of_others(one(rng)))
         .kind("left arm, 5% of rows", move |_, rng| of_others(sampled(rng)).filter("percent < 5"))
@@ -108,7 +110,7 @@ pub fn blocks(size: TableSize) -> CorpusTable {
             }
         }
     });
-    table.class = Box::new(class);
+    table.class = Arc::new(class);
     table.kind("like, other robots", move |table, rng| {
         let row = table.any_row(rng);
         table.like(row).filter(format!("class <> {}", class(table.episode_of(row))))

@@ -1,5 +1,7 @@
 //! Many short episodes in a few scenes, whose cells mix unrelated rows.
 
+use std::sync::Arc;
+
 use super::video::Walk;
 use crate::table::{CorpusTable, Late, TableSize};
 
@@ -10,7 +12,7 @@ fn episodes(size: TableSize, frames: usize, walk: Walk) -> CorpusTable {
     let mut table = CorpusTable::new(size, frames, move |episode, rng, rows| {
         walk.fill(size, walk.scene_of(size, episode), rng, rows);
     });
-    table.class = Box::new(move |episode| walk.scene_of(size, episode));
+    table.class = Arc::new(move |episode| walk.scene_of(size, episode));
     table
 }
 

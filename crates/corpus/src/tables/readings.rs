@@ -1,5 +1,7 @@
 //! Vectors whose axes or lengths are unlike those of image features.
 
+use std::sync::Arc;
+
 use super::video::{Walk, video};
 use crate::math::{dot, plus, products, times, unit};
 use crate::query::CorpusQuery;
@@ -42,7 +44,7 @@ pub fn two_models(size: TableSize) -> CorpusTable {
             turn(rows);
         }
     });
-    table.class = Box::new(class);
+    table.class = Arc::new(class);
     table
         .kind("other model: new", other.clone())
         .kind("other model: new, usual rows", move |it, rng| other(it, rng).filter("class = 0"))

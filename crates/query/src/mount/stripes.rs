@@ -7,13 +7,13 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cells::{Shard, ShardSupplement, Tree};
 use lakepin_segment::RowSet;
 use lakepin_version::{CellDirectory, Root};
-use tokio::task::block_in_place;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::Objects;
 use crate::failure::Result;
@@ -93,6 +93,14 @@ impl MountedStripe {
             let supplements = try_join_all(copy.supplements.iter().map(open_all).collect_vec());
             let (tree, shards, supplements) =
                 tokio::try_join!(objects.open(copy.tree, Tree::open), shards, supplements)?;
+            let find = |shard: &Arc<Shard>| {
+                let (shard, tree) = (shard.clone(), tree.clone());
+                spawn_blocking(move || shard.find_inward_marks(&tree))
+            };
+            // A shard whose task has failed is left to the first search.
+            stream::iter(shards.clone())
+                .for_each_concurrent(at_once, |it| find(&it).map(drop))
+                .await;
             block_in_place(|| Shard::join_marks(shards.iter().map(Arc::as_ref), JOINED_MARK_BYTES));
             Ok(Self { tree, number: copy.number, shards, supplements })
         };
