@@ -327,10 +327,10 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W550](W550-clips-stop-while-their-lists-still-give.md): Clips by example had a recall of 0.90 under a filter
 - [W580](W580-faint-glimpses-of-the-querys-scene.md): Recall was 0.92 among other stations, where the closer look is dear
 - [W600](W600-clips-by-example-stop-early.md): Clips by example stopped early
-- [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred (**open**)
-- [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene (**open**)
+- [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred
+- [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene
 - [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size (**open**)
-- [H730](H730-clips-by-example-are-slow.md): Clips by example are slow (**open**)
+- [H730](H730-clips-by-example-are-slow.md): Clips by example are slow
 - [H790](H790-files-in-the-order-of-their-names.md): A fleet's files were indexed in the order of their names
 
 ## Queries
