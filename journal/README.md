@@ -104,6 +104,7 @@ An entry whose code has been deleted says so under its title.
 | [freshness](freshness.md) | The time from a commit to its version | Current |
 | [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) and [indexing-cost](indexing-cost.md) |
 | [indexing-cost](indexing-cost.md) | The indexers' CPU time by job, and joining segments without the table's files | Current |
+| [indexing-a-fleet](indexing-a-fleet.md) | The indexers' CPU time where streams are interleaved | Current |
 | [row-map](row-map.md) | How row maps are stored | Current |
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [many-indexers](many-indexers.md) | Stragglers, the training and the first level among hundreds of indexers | Current |

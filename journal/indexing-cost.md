@@ -91,6 +91,6 @@ The limits are estimates from bytes and instructions, at about 3 GHz.
 | HTTP and SHA-256 | 1.3 | 0.7 | |
 | Threads and the rest | 2.1 | 0.5 | Part is polling, which this slow ingest exaggerates |
 
-Interleaved streams are never joined, since a merge gives them better cells. Of their 30 µs, about 4 are further products between rows, probably for their cells' tours, and up to 2 are the temporary file in which a large batch waits.
+Interleaved streams are never joined, since a merge gives them better cells. Of their 30 µs, about 4 are further products between rows, probably for their cells' tours, and up to 2 are the temporary file in which a large batch waits. [Those have since been cut](indexing-a-fleet.md).
 
 The bytes that are written for a new row are unchanged, so query nodes still take in each row's cells twice. A node could make a joined segment's cells from the copies that it holds.
