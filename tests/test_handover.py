@@ -35,8 +35,8 @@ def stages(service, node=0, **request):
 
 
 def answering_nodes(service, node=0):
-    """A deep ranking calls every first owner. A light query would keep to one side of them."""
-    return stages(service, node, limit=200)["rank"]["nodes"]
+    """A deep bulk ranking calls every first owner. A light query keeps to one side of them."""
+    return stages(service, node, limit=200, priority="bulk")["rank"]["nodes"]
 
 
 def reads(lake):

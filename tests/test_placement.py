@@ -1,6 +1,8 @@
 """Nodes join, leave, lose a zone and change their key, and no query has to read the index cold."""
 
 import shutil
+import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -99,6 +101,55 @@ def test_each_zone_holds_a_copy_so_nothing_is_copied_or_read_cold_when_two_are_l
         for node in 1, 4:
             service.wipe(node)
         assert read_by_a_query(service, table, 2) == 0
+
+
+def test_a_light_query_keeps_to_one_zone_also_in_a_long_stage(lake, table):
+    """H454. A busy machine may make a round leave some node's segments to another zone."""
+    with Zoned(lake, nodes=6, indexers=0) as service:
+        await_copies(service, range(6))
+
+        def nodes_of_a_ranking():
+            query = {
+                "sample": {"seed": time.time_ns() % 1000, "key": ["frame_id"]},
+                "limit": 200,
+                "select": [],
+            }
+            stages = service.search(table, explain=True, **query)["explain"]["stages"]
+            return max(it["nodes"] for it in stages if it["parts"] >= 20)
+
+        assert min(nodes_of_a_ranking() for _ in range(20)) <= 2
+
+
+@pytest.mark.own_cores
+def test_a_node_whose_host_keeps_stopping_it_is_not_ready_until_that_ends(lake, table):
+    """H454."""
+    with Zoned(lake, nodes=6, indexers=0) as service, ThreadPoolExecutor(7) as pool:
+        await_copies(service, range(6))
+        is_stopping, is_asking = threading.Event(), threading.Event()
+
+        def keep_stopping():
+            while is_stopping.is_set():
+                for sent, seconds in (signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.02):
+                    service.nodes[5].send_signal(sent)
+                    time.sleep(seconds)
+
+        def keep_asking(node):
+            while is_asking.is_set():
+                service.search(table, node=node, filter=f"frame_id % 7 < {time.time_ns()}")
+
+        is_stopping.set()
+        is_asking.set()
+        tasks = [pool.submit(keep_stopping), *(pool.submit(keep_asking, it) for it in range(6))]
+        try:
+            eventually(lambda: "far longer than its peers" in service.readiness(5).text)
+            service.await_ready(*range(5))
+            is_stopping.clear()
+            service.await_ready(5)
+        finally:
+            is_stopping.clear()
+            is_asking.clear()
+        for task in tasks:
+            task.result()
 
 
 def test_zones_without_room_for_a_copy_each_keep_two_and_say_what_they_lack(lake, table):

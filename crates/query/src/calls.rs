@@ -9,6 +9,8 @@ use bytes::{Buf, BufMut, Bytes};
 use lakepin_blocks::{Patience, encoded_len, heap, take_from_bytes, to_bytes_in};
 use lakepin_cluster::{Arrival, CallBatch, Charge, Cluster, MAX_MESSAGE_BYTES, NodeId};
 use lakepin_serving::admission::Timing;
+use lakepin_serving::routing::Waits;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -28,8 +30,8 @@ const PROMPT_MESSAGE_BYTES: usize = 256 << 10;
 const USUAL_MESSAGE_BYTES: usize = 4 << 10;
 /// A decoded call takes up to this many times its size.
 const DECODED_REQUEST_COPIES: usize = 16;
-/// How long the callee held the call, and the parts of its [`Timing`], in microseconds.
-const TRAILER_BYTES: usize = 4 * size_of::<u32>();
+/// How long the callee held the call, the parts of its [`Timing`], and the callee's mean wait, in microseconds.
+const TRAILER_BYTES: usize = 5 * size_of::<u32>();
 
 /// On what terms a call is to be answered.
 #[derive(Default, Serialize, Deserialize)]
@@ -44,17 +46,20 @@ struct CallTerms {
     query_age: Duration,
     /// The offsets of the call's items that a node with a better claim has too, in order.
     spare: Vec<u32>,
+    /// How long the nodes that the caller calls keep calls waiting.
+    usual_wait: Duration,
 }
 
 /// Calls the cluster's nodes, this one included.
 #[derive(Clone)]
 pub struct Peers {
     pub cluster: Arc<Cluster>,
+    pub waits: Arc<Mutex<Waits>>,
 }
 
 impl Peers {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster }
+        Self { cluster, waits: Arc::new(Mutex::new(Waits::new(Instant::now().into_std()))) }
     }
 
     /// Asks `peer` for the reply that `call` names, at the priority of the running query. Its size must
@@ -71,6 +76,7 @@ impl Peers {
             batch: self.cluster.batch(limits.as_ref().map(|it| it.memory.clone() as _)),
             me: self.cluster.me(),
             limits,
+            usual_wait: self.waits.lock().of_callees(),
             sent: Vec::new(),
             traffic: Traffic::default(),
         }
@@ -89,6 +95,7 @@ pub struct Calls<'a> {
     batch: CallBatch<'a>,
     me: NodeId,
     limits: Option<CallLimits>,
+    usual_wait: Duration,
     /// Each call's node, when it left, and its bytes.
     sent: Vec<(NodeId, Instant, usize)>,
     pub traffic: Traffic,
@@ -112,6 +119,8 @@ pub struct Ended<T> {
     pub reply: Result<T>,
     /// Present if the node replied.
     pub timing: Option<Timing>,
+    /// How long the node has lately kept calls waiting, if it replied.
+    pub mean_wait: Option<Duration>,
 }
 
 impl Calls<'_> {
@@ -123,6 +132,7 @@ impl Calls<'_> {
             patience: self.limits.as_ref().map(|it| it.until - now),
             query_age: meter::query_came().elapsed(),
             spare: spare.to_vec(),
+            usual_wait: self.usual_wait,
         };
         let request = encode(&(terms, call));
         self.sent.push((peer, now, request.len()));
@@ -154,7 +164,8 @@ impl Calls<'_> {
     pub async fn next<T: DeserializeOwned>(&mut self) -> Ended<T> {
         let Arrival { number, at, reply } = self.batch.next().await;
         let (node, sent_at, request_bytes) = self.sent[number];
-        let failed = |failure| Ended { number, node, reply: Err(failure), timing: None };
+        let failed =
+            |failure| Ended { number, node, reply: Err(failure), timing: None, mean_wait: None };
         let reply = match reply {
             Ok(reply) => reply,
             Err(error) => return failed(unanswered(error)),
@@ -163,7 +174,7 @@ impl Calls<'_> {
             return failed(unanswered("a reply is cut short"));
         };
         let mut trailer = &trailer[..];
-        let [held, queued, worked, blocked] =
+        let [held, queued, worked, blocked, mean_wait] =
             std::array::from_fn(|_| Duration::from_micros(trailer.get_u32_le().into()));
         let is_prompt = request_bytes + body.len() <= PROMPT_MESSAGE_BYTES;
         let away = if is_prompt { at - sent_at } else { Duration::ZERO };
@@ -175,7 +186,7 @@ impl Calls<'_> {
         if matches!(reply, Err(Failure::Outgrown)) {
             meter::outgrow();
         }
-        Ended { number, node, reply, timing: Some(timing) }
+        Ended { number, node, reply, timing: Some(timing), mean_wait: Some(mean_wait) }
     }
 
     fn memory(&self) -> Option<&RoundMemory> {
@@ -214,15 +225,24 @@ pub fn pay(
 /// Decodes a peer's `request`, has it answered on the terms that it names, and encodes the reply.
 pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     admission: Arc<Admission>,
+    waits: Arc<Mutex<Waits>>,
     request: Bytes,
     caller: Patience,
     answer: impl FnOnce(Call, Vec<u32>) -> F + Send + 'static,
 ) -> Bytes {
-    let (began, CallTerms { priority, account, patience, query_age, spare }) =
+    let (began, CallTerms { priority, account, patience, query_age, spare, usual_wait }) =
         (Instant::now(), decode(&request).unwrap_or_default());
     let deadline = patience.and_then(|it| began.into_std().checked_add(it));
     let meter = Meter::of_call(priority, caller.until(deadline), query_age, account);
     let lag = admission.lag.at(began);
+    let mean_wait = {
+        let (waited, mut waits) = (admission.lag.latest(began), waits.lock());
+        // Only the calls of queries tell of a usual wait.
+        if deadline.is_some() {
+            waits.note_call(waited, usual_wait, began.into_std());
+        }
+        waits.own(began.into_std())
+    };
     let work = without_panic(async move {
         let reserve = || admission.reserve(Use::Request, request.len() * DECODED_REQUEST_COPIES);
         let _memory = (request.len() > SMALL_REQUEST_BYTES).then(reserve).transpose()?;
@@ -245,7 +265,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
         reply.unwrap_or_else(|failure| (encode(&Result::<()>::Err(failure)), None));
     let Timing { queued, worked, held_up } = meter.read().own;
     reply.reserve_exact(TRAILER_BYTES);
-    for time in [lag + began.elapsed(), lag + queued, worked, held_up] {
+    for time in [lag + began.elapsed(), lag + queued, worked, held_up, mean_wait] {
         reply.put_u32_le(time.as_micros().try_into().unwrap_or(u32::MAX));
     }
     match memory {
@@ -286,6 +306,10 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
 mod tests {
     use super::*;
 
+    fn waits() -> Arc<Mutex<Waits>> {
+        Arc::new(Mutex::new(Waits::new(Instant::now().into_std())))
+    }
+
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next() {
         let (admission, order) =
@@ -313,6 +337,7 @@ mod tests {
             let request = encode(&(terms, Call::Tables)).into();
             calls.push(tokio::spawn(serve(
                 admission.clone(),
+                waits(),
                 request,
                 Patience::default(),
                 answer,
@@ -334,7 +359,8 @@ mod tests {
         let terms = CallTerms { patience: Some(Duration::from_secs(60)), ..CallTerms::default() };
         let (request, all_mib) = (encode(&(terms, Call::Tables)), room_mib());
         let answer = |_, _| async { Ok(vec![0; 10 << 20].into()) };
-        let reply = serve(admission.clone(), request.into(), Patience::default(), answer).await;
+        let reply =
+            serve(admission.clone(), waits(), request.into(), Patience::default(), answer).await;
         assert_eq!(room_mib(), all_mib - 10);
         drop(reply);
         assert_eq!(room_mib(), all_mib);

@@ -103,7 +103,9 @@ impl Node {
 
     /// Why another node would serve better than this one, if it would.
     pub fn handicap(&self) -> Option<QueryError> {
-        self.tables.handicap()
+        let lags = self.peers.waits.lock().lags_behind(Instant::now());
+        let cause = "this node waits for its cores far longer than its peers do";
+        self.tables.handicap().or_else(|| lags.then(|| ErrorCode::Overloaded.because(cause)))
     }
 
     /// Gives up the node's share, and waits until the queries that come do without it.
@@ -292,6 +294,13 @@ impl Handler for CallHandler {
     async fn handle(&self, request: Bytes, patience: Patience) -> Bytes {
         let node = self.0.clone();
         let answer = |call, spare| async move { node.answer(call, spare).await };
-        calls::serve(self.0.admission.clone(), request, patience, answer).await
+        calls::serve(
+            self.0.admission.clone(),
+            self.0.peers.waits.clone(),
+            request,
+            patience,
+            answer,
+        )
+        .await
     }
 }

@@ -21,7 +21,7 @@ pub(super) async fn health() -> Json<Value> {
 /// Whether the node should be sent queries
 #[utoipa::path(get, path = "/readyz", security(()), responses(
     (status = 200, description = "No other node would serve better"),
-    (status = 503, description = "The node is starting, stopping or cut off", body = ErrorBody),
+    (status = 503, description = "The node is starting, stopping, cut off or far slower than its peers", body = ErrorBody),
 ))]
 pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
     let error = if app.stop.is_cancelled() {

@@ -34,6 +34,11 @@ impl Lag {
         last.min(earlier.max(now - probe.due))
     }
 
+    /// The lag of the latest timer, whether it lasts or not.
+    pub fn latest(&self, now: Instant) -> Duration {
+        self.0.lock().as_ref().map_or(Duration::ZERO, |probe| probe.lags[0].max(now - probe.due))
+    }
+
     async fn probe(self) {
         while let Some(due) = self.note_wake(Instant::now()) {
             sleep_until(due).await;

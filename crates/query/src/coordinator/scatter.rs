@@ -95,7 +95,9 @@ pub async fn scatter<T: DeserializeOwned>(
 ) -> (Vec<Outcome<T>>, Traffic) {
     let (began, peers) = (Instant::now(), &coordinator.peers);
     let half_time = began + (stage.yields_from.unwrap_or(stage.until) - began) / 2;
-    let work = RoundWork { light: stage.light, partial: stage.partial, seed: stage.seed };
+    // On a large table, even a light query has stages that are too long to do twice.
+    let is_wide = !stage.light && meter::priority().lane != Lane::Light;
+    let work = RoundWork { light: stage.light, is_wide, partial: stage.partial, seed: stage.seed };
     let spread = routes.placement().spread();
     let table = spread.has_groups().then(|| spread.table());
     let mut round = with_view(coordinator, |view| Round::start(routes, items, work, view));
@@ -120,7 +122,7 @@ pub async fn scatter<T: DeserializeOwned>(
         }
         tokio::select! {
             biased;
-            Ended { number: id, node, mut reply, timing } = under_way.next() => {
+            Ended { number: id, node, mut reply, timing, mean_wait } = under_way.next() => {
                 if reply.is_err() {
                     refusal = memory.refusal();
                 }
@@ -131,6 +133,10 @@ pub async fn scatter<T: DeserializeOwned>(
                     reply = memory.crowded_out().map_or(reply, |error| Err(error.into()));
                 }
                 with_view(coordinator, |view| {
+                    if let Some(wait) = mean_wait {
+                        let excess = peers.waits.lock().note_reply(wait, view.now);
+                        view.router.note_excess_wait(node, excess, view.now);
+                    }
                     if let Some((table, timing)) = table.zip(timing) {
                         view.router.note_work(table, timing.worked, view.now);
                     }

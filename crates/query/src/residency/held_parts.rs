@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{LifeStage, NodeCache, NodeId};
-use lakepin_serving::placement::Standing;
+use lakepin_serving::placement::{LEAST_OWNERS, Standing};
 use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
 use lakepin_version::SegmentEntry;
 use strum::VariantArray;
@@ -41,6 +41,8 @@ struct Stake {
     route: Route,
     /// Whether the part is a stripe's copy other than the first.
     is_further_copy: bool,
+    /// Whether the node would hold no such copy without a loss of nodes.
+    replaces_lost: bool,
     /// Whether the node is to copy it, if it is new.
     is_receiver: bool,
     takes_turns: bool,
@@ -114,6 +116,7 @@ impl HeldParts {
                 tense,
                 route,
                 is_further_copy,
+                replaces_lost,
                 is_receiver,
                 takes_turns,
             } = stake;
@@ -137,7 +140,10 @@ impl HeldParts {
             };
             let is_next = || route.iter().take(rank).all(|node| cluster.is_suspect(*node));
             let role = Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next)?;
-            let urgency = urgency.of_copy(role, takes_turns || is_joining);
+            let urgency = match replaces_lost {
+                true => Urgency::Spare,
+                false => urgency.of_copy(role, takes_turns || is_joining),
+            };
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -404,6 +410,9 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let part = version.parts(kind)[index as usize].clone();
             let first = first_copy(version.parts(kind), index);
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
+            let usual_rank = || placement.usual_rank_of(version.objects.peers.cluster.me(), index);
+            let replaces_lost =
+                is_further_copy && usual_rank().is_none_or(|rank| rank >= LEAST_OWNERS);
             let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
             let (takes_turns, standing) =
                 (placement.takes_turns(index, rank), placement.standing(index, rank));
@@ -421,6 +430,7 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
                 tense,
                 route,
                 is_further_copy,
+                replaces_lost,
                 is_receiver,
                 takes_turns,
             };

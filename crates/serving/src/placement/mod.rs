@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{LifeStage, Members, NodeId};
@@ -146,12 +146,15 @@ impl Placement {
         let before_loss =
             before_loss.map(|it| Box::new(Self::on(it.spread.clone(), lineup, Some(it))));
         // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
+        // The home would not tell, since it lists all other nodes as leaving.
+        let joining = spread.members().iter().filter(|(_, it)| it.stage == LifeStage::Joining);
+        let joining: HashSet<_> = joining.map(|(node, _)| node).collect();
         let still_warm = |nodes: &[u32], then: &Arc<Members>| -> Nodes<LONGEST_ROUTE> {
             let index = |node: &u32| match are_same_members && Arc::ptr_eq(then, before) {
                 true => Some(*node as usize),
                 false => members.index_of(then.node(*node as usize)),
             };
-            let is_warm = |node: &usize| members.profile(*node).stage != LifeStage::Joining;
+            let is_warm = |node: &usize| !joining.contains(&members.node(*node));
             nodes.iter().filter_map(index).filter(is_warm).map(|node| node as u32).collect()
         };
         let ranked = previous.filter(|_| are_same_members).map_or(&[][..], |it| &it.slots);
@@ -225,6 +228,11 @@ impl Placement {
     pub fn takes_turns(&self, index: u32, rank: usize) -> bool {
         self.spread.room() != Room::Lacking
             && (1..self.parts[index as usize].sides.len()).contains(&rank)
+    }
+
+    /// Where `node` stood on the route of the part at `index` before any node was lost.
+    pub fn usual_rank_of(&self, node: NodeId, index: u32) -> Option<usize> {
+        self.before_loss.as_deref().unwrap_or(self).rank_of(node, index)
     }
 
     /// What that node is to the part.

@@ -46,7 +46,9 @@ pub struct View<'a> {
 impl View<'_> {
     /// Whether a round would rather not wait for `node`, whatever its queue.
     pub fn is_unreliable(&self, node: NodeId) -> bool {
-        self.is_silent(node) || self.router.unsteadiness(node, self.now) > STEADY
+        let Self { router, now, .. } = self;
+        self.is_silent(node)
+            || router.unsteadiness(node, *now).max(router.feared_wait(node, *now)) > STEADY
     }
 
     pub(super) fn is_silent(&self, node: NodeId) -> bool {
@@ -72,6 +74,7 @@ impl View<'_> {
             false if node == router.me => (self.own_queue)(),
             false => Duration::ZERO,
         };
+        let known = known.max(router.feared_wait(node, *now));
         let queue = router.shown_delay(node, *now).max(known);
         NodeState {
             queue,
@@ -148,8 +151,7 @@ impl<'a, R: Routes> Chooser<'a, R> {
             view,
             limits,
             routes,
-            // Long work keeps to no side, since all first owners together do it sooner.
-            turn: if work.light { placement.turn(seed) } else { Turn::FIRST },
+            turn: if work.is_wide { Turn::FIRST } else { placement.turn(seed) },
             margin: Duration::from_micros(
                 MARGIN_US.start + seed % (MARGIN_US.end - MARGIN_US.start),
             ),

@@ -44,8 +44,18 @@ impl FadingMean {
     }
 
     pub fn at(self, now: Instant, lifetime: Duration) -> f64 {
+        self.among(1.0, now, lifetime)
+    }
+
+    /// The same with so many samples of zero.
+    pub fn among(self, zeros: f64, now: Instant, lifetime: Duration) -> f64 {
         let (sum, count) = self.faded(now, lifetime);
-        sum / (count + 1.0)
+        sum / (count + zeros)
+    }
+
+    /// The same with none, so that it stays as the last sample left it.
+    pub fn unfaded(self) -> f64 {
+        self.sum / self.count.value.max(1.0)
     }
 
     fn faded(self, now: Instant, lifetime: Duration) -> (f64, f64) {

@@ -11,6 +11,7 @@ mod round;
 mod router;
 #[cfg(test)]
 mod tests;
+mod waits;
 mod work;
 
 use lakepin_blocks::ObjectId;
@@ -20,6 +21,7 @@ pub use choice::View;
 pub use copies::{Copies, Lack, Question};
 pub use round::{CallEnd, Round, RoundOutcome, RoutedCall};
 pub use router::Router;
+pub use waits::Waits;
 pub use work::{CHECK_EVERY, RoundWork};
 
 pub use crate::owners::{Seat, Turn};

@@ -8,6 +8,7 @@ use lakepin_cluster::NodeId;
 
 use super::copies::Copies;
 use super::fading::{Fading, FadingMean};
+use super::waits::WAIT_MEMORY;
 use crate::spread::Spread;
 
 /// The delay that is expected of a node that is silent, refuses connections or cannot read the store.
@@ -23,8 +24,8 @@ const SLOWLY: f64 = 0.1;
 const HOLD_UP_MEMORY: Duration = Duration::from_secs(10);
 /// A node's mean is of no more calls, so that its good past does not hide for long that stops have begun.
 const HOLD_UP_CALLS: f64 = 32.0;
-/// A round waits for its unluckiest call, which is held up for many times the mean.
-const WORST_PER_MEAN_HOLD_UP: f64 = 8.0;
+/// A round waits for its unluckiest call, which waits or is held up for many times the mean.
+const WORST_PER_MEAN: f64 = 8.0;
 /// It is far less than a cold node would take.
 const MOST_UNSTEADINESS: Duration = Duration::from_millis(80);
 
@@ -50,6 +51,8 @@ pub struct Router {
     /// How long each peer's host, link and disk have held up its calls, in seconds, and those of all.
     hold_ups: HashMap<NodeId, FadingMean>,
     usual_hold_up: FadingMean,
+    /// By how much the mean wait on each node was too long when it last replied, in seconds.
+    excess_waits: HashMap<NodeId, Fading>,
     /// When each node could not be reached, or said that it cannot read the store.
     absent: HashMap<NodeId, Instant>,
     /// What the nodes have said of their copies.
@@ -80,6 +83,7 @@ impl Router {
             usual_delay: FadingMean::new(now),
             hold_ups: HashMap::default(),
             usual_hold_up: FadingMean::new(now),
+            excess_waits: HashMap::default(),
             absent,
             copies: Copies::default(),
             loads,
@@ -114,6 +118,17 @@ impl Router {
         }
     }
 
+    /// Notes by what `wait` the mean call to `node` is too slow, as [`super::Waits`] has found.
+    pub fn note_excess_wait(&mut self, node: NodeId, wait: Duration, now: Instant) {
+        self.excess_waits.insert(node, Fading { value: wait.as_secs_f64(), since: now });
+    }
+
+    /// How long `node` may keep a round waiting by that, however prompt its last replies were.
+    pub(super) fn feared_wait(&self, node: NodeId, now: Instant) -> Duration {
+        let excess = self.excess_waits.get(&node).map_or(0.0, |wait| wait.at(now, WAIT_MEMORY));
+        Duration::from_secs_f64(WORST_PER_MEAN * excess)
+    }
+
     /// How long the mean call to a peer has lately waited.
     pub(super) fn usual_delay(&self, now: Instant) -> Duration {
         Duration::from_secs_f64(self.usual_delay.at(now, MEMORY))
@@ -134,7 +149,7 @@ impl Router {
     pub(super) fn unsteadiness(&self, node: NodeId, now: Instant) -> Duration {
         let own = self.hold_ups.get(&node).map_or(0.0, |mean| mean.at(now, HOLD_UP_MEMORY));
         let excess = (own - self.usual_hold_up.at(now, HOLD_UP_MEMORY)).max(0.0);
-        Duration::from_secs_f64(WORST_PER_MEAN_HOLD_UP * excess).min(MOST_UNSTEADINESS)
+        Duration::from_secs_f64(WORST_PER_MEAN * excess).min(MOST_UNSTEADINESS)
     }
 
     /// Notes that a call about a `table` took so much CPU time. Waits do not count: they also come of
@@ -171,6 +186,7 @@ impl Router {
             self.copies.sweep(now);
             self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
             self.hold_ups.retain(|_, it| now.duration_since(it.count.since) < 10 * HOLD_UP_MEMORY);
+            self.excess_waits.retain(|_, wait| now.duration_since(wait.since) < 10 * WAIT_MEMORY);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);
         }
     }

@@ -2,13 +2,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use lakepin_cluster::{Capacity, LifeStage, Profile};
 
 use super::*;
 use crate::placement::Lineup;
 use crate::spread::Spread;
 
 /// Its turn is the first owner's.
-const LIGHT: RoundWork = RoundWork { light: true, partial: false, seed: 5_000 };
+const LIGHT: RoundWork = RoundWork { light: true, is_wide: false, partial: false, seed: 5_000 };
 
 fn node(port: u16) -> NodeId {
     NodeId(([127, 0, 0, 1], port).into())
@@ -197,6 +198,82 @@ fn a_node_that_has_declined_is_called_again_only_when_it_has_told_of_its_copy() 
     assert_eq!(rig.asked(LIGHT, answer), [1]);
 }
 
+/// H454. One reply is enough, and no lucky call or rest undoes it.
+#[test]
+fn a_node_that_tells_of_long_waits_is_passed_over_and_relieves_no_other() {
+    let ms = Duration::from_millis;
+    for (slow, queues_ms, expected) in [(1, [0; 4], 2), (2, [60, 0, 0, 0], 1)] {
+        let mut rig = Rig::new();
+        for port in 1..=2 {
+            rig.router.note_excess_wait(node(port), ms(if port == slow { 20 } else { 0 }), rig.now);
+        }
+        rig.now += ms(1000);
+        rig.show_queues(queues_ms);
+        rig.now += ms(10);
+        assert_eq!(rig.asked(LIGHT, answer), [expected]);
+    }
+}
+
+/// The nodes that a round about all parts of a `placement` calls first.
+fn first_called(rig: &mut Rig, placement: &Placement, parts: u32, work: RoundWork) -> Vec<u16> {
+    let items = (0..parts).collect_vec();
+    let mut round = rig.with_view(|view| Round::start(placement, &items, work, view));
+    std::iter::from_fn(|| round.next_call().map(|call| call.node.0.port())).collect()
+}
+
+/// 250 parts on some nodes in three zones, which have room for a copy each.
+fn in_zones(
+    ports: impl Iterator<Item = u16>,
+    stage: LifeStage,
+    before: Option<&Placement>,
+) -> Placement {
+    let member = |port| {
+        let size = Capacity { disk_mib: 40 << 10, memory_mib: 6 << 10, cores: 4 };
+        let zone = Some(u32::from(port % 3));
+        (node(port), Profile { size, zone, stage, ..Profile::new(node(port), None, None) })
+    };
+    let members = Arc::new(ports.map(member).collect());
+    let parts = (0..250).map(|it| (ObjectId::derived(it), 1)).collect_vec();
+    let spread = Spread::new(&members, ObjectId::derived(0), 200 << 30, None);
+    Placement::on(spread, &Lineup::of(&parts), before)
+}
+
+/// H454.
+#[test]
+fn a_round_keeps_to_one_zone_and_leaves_only_a_slow_nodes_parts_to_one_other() {
+    let (mut rig, placement) = (Rig::new(), in_zones(0..33, LifeStage::Serving, None));
+    rig.router.note_excess_wait(node(4), Duration::from_millis(20), rig.now);
+    let mut turns = [0; 3];
+    for seed in 0..90 {
+        let work = RoundWork { light: false, seed, ..LIGHT };
+        let called = first_called(&mut rig, &placement, 250, work);
+        let zones = called.iter().map(|port| port % 3).unique().collect_vec();
+        assert!(!called.contains(&4), "{called:?}");
+        match zones[..] {
+            [zone] => turns[usize::from(zone)] += 1,
+            _ => turns[1] += 1,
+        }
+        assert!(zones.len() <= 2 && called.len() <= [11, 21][zones.len() - 1], "{called:?}");
+    }
+    assert!(turns.iter().all(|turns| (20..=40).contains(turns)), "{turns:?}");
+    let wide = RoundWork { is_wide: true, ..LIGHT };
+    assert!(first_called(&mut rig, &placement, 250, wide).len() > 30);
+}
+
+/// H373. The home changes many times while its nodes are heard of, one by one.
+#[test]
+fn a_node_that_owned_parts_only_while_it_was_joining_is_never_called() {
+    let grow = |before: Option<_>, step: u16| {
+        Some(in_zones(0..5 * step, LifeStage::Joining, before.as_ref()))
+    };
+    let placement = in_zones(0..100, LifeStage::Serving, (1..=20).fold(None, grow).as_ref());
+    let (home, mut rig) = (placement.home(), Rig::new());
+    rig.router.note_absence(home[0], rig.now);
+    home.iter().for_each(|node| rig.router.note_delay(*node, Duration::from_millis(200), rig.now));
+    let called = first_called(&mut rig, &placement, 250, LIGHT);
+    assert!(called.iter().all(|port| home.contains(&node(*port))), "{called:?}");
+}
+
 /// H623.
 #[test]
 fn a_partial_round_splits_no_call_that_is_only_late_or_refused() {
@@ -350,7 +427,7 @@ fn the_other_owner_answers_for_a_dead_one_even_when_the_budget_is_spent() {
 fn an_item_that_fails_or_stalls_is_told_from_the_others() {
     for trouble in [Some(CallEnd::BadData), Some(CallEnd::Unable), None] {
         let mut rig = Rig { stalled: vec![1], ..Rig::new() };
-        let work = RoundWork { light: false, partial: true, seed: 0 };
+        let work = RoundWork { light: false, is_wide: true, partial: true, seed: 0 };
         let end = |sent: &Sent| if sent.1.contains(&1) { trouble.clone() } else { answer(sent) };
         let (sent, outcomes) = rig.run(work, end);
         assert!(sent.iter().any(|(_, items, _)| *items == [0]));
@@ -367,7 +444,8 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
         let members = Arc::new((0..random.u16(1..8)).map(node).collect());
         let parts = (0..12).map(|item| (ObjectId::derived((seed, item)), 1)).collect_vec();
         let (routes, items) = (Placement::new(&members, &parts, None), (2..12).collect_vec());
-        let work = RoundWork { light: random.bool(), partial: random.bool(), seed };
+        let light = random.bool();
+        let work = RoundWork { light, is_wide: !light, partial: random.bool(), seed };
         let mut round = rig.with_view(|view| Round::start(&routes, &items, work, view));
         let (mut sent, mut waiting, mut answered) = (Vec::new(), Vec::new(), Vec::new());
         while !round.is_done() {

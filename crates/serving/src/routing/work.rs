@@ -12,6 +12,8 @@ const FIRST_CHECK_AFTER: Duration = Duration::from_millis(125);
 pub struct RoundWork {
     /// Whether it is small enough to do twice when a call has stalled.
     pub light: bool,
+    /// Whether it keeps to no side, since it is so long that all first owners together do it sooner.
+    pub is_wide: bool,
     /// Whether the round is to find out which items fail, and to go on without them.
     pub partial: bool,
     /// Any random number. Rounds with the same one tend to choose the same nodes.

@@ -104,8 +104,10 @@ impl World {
         let gap = self.exponential(SECOND as f64 / self.load.per_second / crowding);
         self.at(self.now + gap, Event::QueryDue);
         let draws = [(); 8].map(|()| self.random.usize(..self.nodes.len()));
-        // A load balancer never draws the nodes that its operator has not started, or has stopped.
-        let rest = (0..self.nodes.len()).filter(|_| self.schedule.cloud.zones > 0);
+        // A load balancer never draws the nodes that its operator has not started or has stopped, or that lag.
+        let lags = |node: &usize| self.nodes[*node].waits.lags_behind(self.instant());
+        let draws_again = self.schedule.cloud.zones > 0 || draws.iter().any(lags);
+        let rest = (0..self.nodes.len()).filter(|_| draws_again);
         let mut nodes = self.schedule.cloud.only_coordinator.into_iter().chain(draws).chain(rest);
         let Some(node) = nodes.find(|node| self.is_ready(*node)) else {
             return self.record.note_query(self.now, Outcome::failure(draws[0]));
@@ -169,7 +171,7 @@ impl World {
         let items = self.load.items(query.step(), &mut self.random);
         let takes_turns = !self.has_bug(Bug::SecondOwnerIdles);
         let (routes, seed) = (QueryRoutes { layout, takes_turns }, self.random.u64(..));
-        let work = RoundWork { light: true, partial: false, seed };
+        let work = RoundWork { light: true, is_wide: false, partial: false, seed };
         let round = self.with_view(node, |view| Round::start(routes, &items, work, view));
         self.after(
             work.first_check_after().as_micros() as Time,
@@ -406,7 +408,8 @@ impl World {
         let Some(caller) = self.caller_of(request) else { return };
         let call = self.call_of(request);
         let (node, verdict) = (call.node, call.reply.take().expect("it was sent"));
-        let held_up = call.timing.held_up + Duration::from_micros(call.unread);
+        let unread = Duration::from_micros(call.unread);
+        let held_up = call.timing.held_up + unread;
         let mut timing =
             Timing { worked: Duration::from_micros(request.cpu.into()), ..call.timing };
         if self.has_bug(Bug::TransitIsQueue) {
@@ -421,6 +424,11 @@ impl World {
         if !self.has_bug(Bug::ForgetsStalls) {
             let now = self.instant();
             self.nodes[caller].router.note_hold_up(id(node), held_up, now);
+            let usual = self.nodes[caller].waits.of_callees();
+            self.nodes[node].waits.note_call(unread, usual, now);
+            let mean_wait = self.nodes[node].waits.own(now);
+            let excess = self.nodes[caller].waits.note_reply(mean_wait, now);
+            self.nodes[caller].router.note_excess_wait(id(node), excess, now);
         }
         // A node's calls to itself skip most of the queues that the others pass through.
         let seen = if caller == node { timing.delay() / 4 } else { timing.delay() };

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use lakepin_cluster::{LifeStage, Members, NodeId};
 use lakepin_serving::admission::Gate;
 use lakepin_serving::residency::Settling;
-use lakepin_serving::routing::Router;
+use lakepin_serving::routing::{Router, Waits};
 
 use crate::cores::Cores;
 use crate::disks::Disk;
@@ -87,6 +87,7 @@ pub struct Node {
     pub next_layout: Option<Rc<Layout>>,
     pub gate: Gate,
     pub router: Router,
+    pub waits: Waits,
     /// Since when each peer that does not answer has owed this node a reply.
     pub owed_since: HashMap<usize, Time>,
     pub cores: Cores,
@@ -144,6 +145,7 @@ impl Node {
             next_layout: None,
             gate: Gate::new(cores),
             router: Router::new(id(node), now),
+            waits: Waits::new(now),
             owed_since: HashMap::default(),
             cores: Cores::new(cores),
             calls: 0,
@@ -307,6 +309,7 @@ impl World {
             && !it.has(Trouble::Dies)
             && !it.has_had(Trouble::Pauses, noticed)
             && !self.knows_store_is_lost(node)
+            && !it.waits.lags_behind(self.instant())
     }
 
     /// A probe takes a moment, and counts only if some peer still has the store.
