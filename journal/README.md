@@ -87,6 +87,7 @@ An entry whose code has been deleted says so under its title.
 | Entry | Subject | Status |
 |---|---|---|
 | [reading-the-lake](reading-the-lake.md) | Following an Iceberg table's metadata | Current |
+| [pieces-of-history](pieces-of-history.md) | Why a commit costs a node little, however many snapshots are retained | Current |
 | [finding-tables](finding-tables.md) | Finding indexed tables without flooding the catalog | Current |
 | [outages-and-idle-tables](outages-and-idle-tables.md) | Stale answers on request, turns at the catalog, and tables that rest | Current |
 | [clouds-and-access](clouds-and-access.md) | More catalogs and stores, and which settings to trust | Current |

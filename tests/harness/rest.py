@@ -84,7 +84,9 @@ class RestCatalog:
             case "POST", ["lake", "namespaces", namespace, "tables"]:
                 return self._create(parts(namespace), json.loads(body))
             case _, ["lake", "namespaces", namespace, "tables", name]:
-                return self._on_table(method, (*parts(namespace), name), body)
+                reply = self._on_table(method, (*parts(namespace), name), body)
+                is_brief = dict(parse_qsl(url.query)).get("snapshots") == "refs"
+                return without_history(reply) if is_brief else reply
         raise NotImplementedError(f"{method} {target}")
 
     def _issue_token(self, form):
@@ -158,3 +160,11 @@ def parts(namespace):
 def described(table):
     metadata = json.loads(table.metadata.model_dump_json())
     return {"metadata-location": table.metadata_location, "metadata": metadata}
+
+
+def without_history(reply):
+    metadata = reply["metadata"]
+    named = {ref["snapshot-id"] for ref in metadata.get("refs", {}).values()}
+    for key in "snapshots", "snapshot-log":
+        metadata[key] = [it for it in metadata.get(key, []) if it["snapshot-id"] in named]
+    return reply

@@ -13,11 +13,14 @@ pub(crate) fn has_unwritable_write_default(table: &TableMetadata) -> bool {
     fields.any(|field| is_unwritable(field.write_default.as_ref(), field))
 }
 
-/// Refuses a table if a query could need such a default for old rows.
-pub(crate) fn check_initial_defaults(table: &TableMetadata) -> Result<()> {
+/// Refuses a table if a query could need such a default for old rows. `has_snapshot` takes a schema's id.
+pub(crate) fn check_initial_defaults(
+    table: &TableMetadata,
+    has_snapshot: impl Fn(i32) -> bool,
+) -> Result<()> {
     let is_in_use = |schema: &Schema| {
         let id = schema.schema_id();
-        id == table.current_schema_id() || table.snapshots().any(|it| it.schema_id() == Some(id))
+        id == table.current_schema_id() || has_snapshot(id)
     };
     for schema in table.schemas_iter() {
         let mut fields = schema.field_id_to_fields().values();

@@ -6,7 +6,6 @@
 //! From the bottom up, the layers are the crate for storage, `table` and `snapshot`, each kind of
 //! catalog's `backend`, the `relay` of metadata files, the `loader`, the `discovery` of indexed tables, and `catalog`.
 
-mod abridge;
 mod backend;
 mod catalog;
 mod defaults;
@@ -30,7 +29,8 @@ pub use lakepin_storage::{
     Revision, Storage, StoredFile, TableFolders, TableName, Windows, is_within, longest_store_wait,
     store_throttles,
 };
-pub use relay::{MetadataPeers, Patch, PatchRequest};
+pub use metadata::{Patch, Snapshot, Summary, TableMetadata};
+pub use relay::{MetadataPeers, PatchRequest};
 pub use risks::Risk;
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,

@@ -2,18 +2,25 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_storage::{TableStorages, indexes_beside};
 use parking_lot::Mutex;
 
 use crate::backend::{Backend, limited};
+use crate::metadata::parsed;
 use crate::parsed::ParsedFiles;
 use crate::relay::Relay;
-use crate::{Error, LoadedTable, Properties, Result, Risk, Storage, Table, TableName};
+use crate::{
+    Error, LoadedTable, Patch, PatchRequest, Properties, Result, Risk, Storage, Table,
+    TableMetadata, TableName,
+};
 
-/// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
-const LARGE_METADATA_BYTES: usize = 128 << 10;
+/// With fewer snapshots, all of a table's metadata costs less than a further request.
+const LONG_HISTORY: usize = 128;
 
 /// A catalog's backend, with the last known state of each table and the means to reach its files.
 pub(crate) struct Loader {
@@ -27,6 +34,34 @@ pub(crate) struct Loader {
     known: Mutex<HashMap<TableName, (LoadedTable, Table)>>,
     parsed: Arc<ParsedFiles>,
     pub relay: Relay,
+    /// Whether the catalog's brief answers have been found to name no file, or to be neither brief nor true.
+    shuns_briefs: AtomicBool,
+}
+
+/// A table's state as it has come.
+pub(crate) struct Fetched {
+    /// It has no JSON if there is `metadata`, so that no commit can ever build on less than the file.
+    loaded: LoadedTable,
+    metadata: Option<Arc<TableMetadata>>,
+}
+
+impl From<LoadedTable> for Fetched {
+    fn from(loaded: LoadedTable) -> Self {
+        Self { loaded, metadata: None }
+    }
+}
+
+impl Fetched {
+    fn relayed(location: String, storage: Storage, metadata: Arc<TableMetadata>) -> Self {
+        let loaded = LoadedTable { location, json: Bytes::new(), storage, etag: None };
+        Self { loaded, metadata: Some(metadata) }
+    }
+
+    /// For one who only wants to know the table's properties, and where it lies or has lain.
+    pub fn sketched(self) -> LoadedTable {
+        let json = self.metadata.map_or(self.loaded.json, |metadata| metadata.sketch());
+        LoadedTable { json, ..self.loaded }
+    }
 }
 
 /// A table's state, and whether the loader has not had it before.
@@ -44,7 +79,7 @@ impl Loader {
         settings: &Properties,
     ) -> Self {
         let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
-        let (known, parsed, relay) = Default::default();
+        let (known, parsed, relay, shuns_briefs) = Default::default();
         let open_risk = backend.risk_of_commits().filter(|risk| !risk.is_accepted_by(settings));
         Self {
             backend,
@@ -55,6 +90,7 @@ impl Loader {
             known,
             parsed,
             relay,
+            shuns_briefs,
         }
     }
 
@@ -95,8 +131,13 @@ impl Loader {
         self.index_location.is_some()
     }
 
+    /// The table's last state, if its JSON was kept.
     pub fn known(&self, name: &TableName) -> Option<LoadedTable> {
-        self.known.lock().get(name).map(|(loaded, _)| loaded.clone())
+        self.last(name).map(|(loaded, _)| loaded).filter(|loaded| !loaded.json.is_empty())
+    }
+
+    fn last(&self, name: &TableName) -> Option<(LoadedTable, Table)> {
+        self.known.lock().get(name).cloned()
     }
 
     pub fn knows(&self, name: &TableName) -> bool {
@@ -109,42 +150,79 @@ impl Loader {
         self.relay.retain(|name| tables.binary_search(name).is_ok());
     }
 
-    /// The table's present state, which is neither parsed nor kept.
-    pub async fn fetch(&self, name: &TableName) -> Result<LoadedTable> {
-        let (known, has_peers) = (self.known(name), self.relay.peers.get().is_some());
+    /// The table's present state, which is not kept.
+    pub async fn fetch(&self, name: &TableName) -> Result<Fetched> {
         let load = async {
-            if let Some(known) = known.as_ref().filter(|_| has_peers)
-                && let Some(location) = self.backend.pointer(name).await?
-            {
-                let json = match location == known.location {
-                    true => known.json.clone(),
-                    false => self.relay.read(name, known, &location).await?,
-                };
-                return Ok(LoadedTable { location, json, ..known.clone() });
+            let Some((known, table)) = self.relay.peers.get().and_then(|_| self.last(name)) else {
+                return self.load_whole(name).await;
+            };
+            if let Some(location) = self.backend.pointer(name).await? {
+                let metadata = self.relay.read(&table, &known.storage, &location).await?;
+                return Ok(Fetched::relayed(location, known.storage, metadata));
             }
-            self.backend.load(name, known).await
+            if table.metadata.snapshots().len() >= LONG_HISTORY
+                && !self.shuns_briefs.load(Relaxed)
+                && let Some(brief) = self.backend.load_briefly(name).await?
+            {
+                return self.complete(brief, &table).await;
+            }
+            self.load_whole(name).await
         };
         limited(load, Error::Catalog).await
     }
 
-    pub async fn remember(&self, name: &TableName, loaded: LoadedTable) -> Result<Remembered> {
+    async fn load_whole(&self, name: &TableName) -> Result<Fetched> {
+        self.backend.load(name, self.known(name)).await.map(Fetched::from)
+    }
+
+    /// The state of a `known` table that the catalog has given in `brief`. The file that it names counts only
+    /// if that says the same, since a catalog may keep the truth elsewhere.
+    async fn complete(&self, brief: LoadedTable, known: &Table) -> Result<Fetched> {
+        let LoadedTable { location, json, storage, .. } = brief;
+        let is_brief = |told: &Arc<TableMetadata>| told.snapshots().len() <= told.refs.len() + 1;
+        let told = parsed(&location, json, None).await.ok().filter(is_brief);
+        let Some(told) = told.filter(|_| location.contains('/')) else {
+            self.shuns_briefs.store(true, Relaxed);
+            return self.load_whole(&known.name).await;
+        };
+        let read = self.relay.read(known, &storage, &location).await;
+        if let Some(metadata) = read.ok().filter(|it| it.agrees_with(&told)) {
+            return Ok(Fetched::relayed(location, storage, metadata));
+        }
+        let whole = self.backend.load(&known.name, None).await?;
+        let metadata = parsed(&whole.location, whole.json, Some(known.metadata.clone())).await?;
+        if whole.location == location && !metadata.agrees_with(&told) {
+            self.shuns_briefs.store(true, Relaxed);
+        }
+        Ok(Fetched::relayed(whole.location, whole.storage, metadata))
+    }
+
+    /// See [`Catalog::patch_for`](crate::Catalog::patch_for).
+    pub async fn patch_for(&self, request: &PatchRequest) -> Option<Patch> {
+        let (known, table) = self.last(&request.table)?;
+        self.relay.patch_for(request, &table, &known.storage).await
+    }
+
+    pub async fn remember(&self, name: &TableName, fetched: Fetched) -> Result<Remembered> {
+        let Fetched { loaded, metadata } = fetched;
         if let Some((known, table)) = self.known.lock().get_mut(name)
             && known.location == loaded.location
-            && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)
+            && match &metadata {
+                Some(metadata) => Arc::ptr_eq(metadata, &table.metadata),
+                None => known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json,
+            }
         {
-            self.storages.update(name, &table.metadata, &loaded);
+            self.storages.update(name, &table.metadata.outline, &loaded);
             *known = loaded;
             return Ok(Remembered { table: table.clone(), is_new: false });
         }
-        let (owned, source, parsed) = (name.clone(), loaded.clone(), self.parsed.clone());
-        let (storages, open_risk) = (self.storages.clone(), self.open_risk);
-        let parse = move || Table::parse(owned, source, parsed, &storages, open_risk);
-        let table = if loaded.json.len() < LARGE_METADATA_BYTES {
-            parse()
-        } else {
-            let parsed = tokio::task::spawn_blocking(parse).await;
-            parsed.map_err(|lost| Error::unreadable(&loaded.location, lost))?
+        let earlier = self.last(name).map(|(_, table)| table.metadata);
+        let metadata = match metadata {
+            Some(metadata) => metadata,
+            None => parsed(&loaded.location, loaded.json.clone(), earlier).await?,
         };
+        let (parsed, storages) = (self.parsed.clone(), &self.storages);
+        let table = Table::new(name.clone(), &loaded, metadata, parsed, storages, self.open_risk);
         // A damaged file may be restored.
         let table = table.inspect_err(|_| self.relay.retain(|other| other != name))?;
         self.known.lock().insert(name.clone(), (loaded, table.clone()));
@@ -154,45 +232,4 @@ impl Loader {
 
 fn marker_in(folder: &str, table: uuid::Uuid) -> String {
     format!("{folder}/{table}.json")
-}
-
-#[cfg(test)]
-mod tests {
-    use iceberg::spec::{NestedField, Operation, PrimitiveType, Schema, Snapshot, Summary};
-    use iceberg::{TableCreation, TableUpdate};
-
-    use super::*;
-    use crate::{Catalog, CatalogConfig};
-
-    /// Known bug H626.
-    #[tokio::test]
-    #[should_panic(expected = "an old snapshot was parsed again")]
-    async fn a_commit_leaves_the_earlier_snapshots_as_they_were_parsed() {
-        let folder = tempfile::tempdir().unwrap();
-        let (folder, name) = (folder.path().display(), "robots.frames".parse().unwrap());
-        let config = CatalogConfig::new(format!("sqlite:///{folder}/catalog.db"));
-        let catalog = Catalog::connect(&CatalogConfig { create: true, ..config }).await.unwrap();
-        let id = NestedField::optional(1, "id", PrimitiveType::Long.into());
-        let creation = TableCreation::builder()
-            .name("frames".to_owned())
-            .location(format!("file://{folder}/frames"))
-            .schema(Schema::builder().with_fields([id.into()]).build().unwrap());
-        let mut states = vec![catalog.create_table(&name, creation.build()).await.unwrap()];
-        for (last, id) in [(0, 1), (1, 2)] {
-            let snapshot = Snapshot::builder()
-                .with_snapshot_id(id)
-                .with_sequence_number(id)
-                .with_timestamp_ms(states[last].metadata.last_updated_ms())
-                .with_manifest_list("list")
-                .with_summary(Summary {
-                    operation: Operation::Append,
-                    additional_properties: HashMap::new(),
-                });
-            let added = vec![TableUpdate::AddSnapshot { snapshot: snapshot.build() }];
-            states
-                .push(catalog.for_writer().commit(&states[last], Vec::new(), added).await.unwrap());
-        }
-        let first = |state: usize| states[state].metadata.snapshot_by_id(1).unwrap();
-        assert!(Arc::ptr_eq(first(1), first(2)), "an old snapshot was parsed again");
-    }
 }

@@ -5,11 +5,10 @@
 
 use std::fmt;
 
-use iceberg::spec::TableMetadata;
 use lakepin_storage::settings::flag;
 
-use crate::Properties;
 use crate::metadata::property_is;
+use crate::{Properties, TableMetadata};
 
 /// What a commit could bring about.
 #[derive(Clone, Copy, PartialEq, Debug)]
@@ -68,5 +67,5 @@ impl fmt::Display for Risk {
 }
 
 pub(crate) fn deletes_metadata_files(table: &TableMetadata) -> bool {
-    property_is(table, "write.metadata.delete-after-commit.enabled", "true")
+    property_is(&table.outline, "write.metadata.delete-after-commit.enabled", "true")
 }

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
+use iceberg::spec::{NameMapping, SnapshotReference};
 use lakepin_storage::{TableStorages, is_within};
 
 use crate::defaults::check_initial_defaults;
-use crate::metadata::parse;
+use crate::metadata::parsed;
 use crate::parsed::ParsedFiles;
 use crate::risks::{Risk, deletes_metadata_files};
-use crate::{Error, LoadedTable, Result, Storage, TableName};
+use crate::{Error, LoadedTable, Result, Storage, TableMetadata, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
@@ -25,9 +25,9 @@ pub fn home_of_file(file: &str) -> Option<&str> {
 pub struct Table {
     /// Its name in the catalog.
     pub name: TableName,
-    /// Its metadata, with little of the snapshots' summaries. Two loads of an unchanged table share this allocation.
+    /// Its metadata. Two loads of an unchanged table share this allocation.
     pub metadata: Arc<TableMetadata>,
-    /// Its branches and tags by name, which `metadata` cannot list.
+    /// Its branches and tags by name.
     pub refs: Arc<BTreeMap<String, SnapshotReference>>,
     /// The metadata file, whose name differs for every state of the table.
     pub metadata_location: Arc<str>,
@@ -39,22 +39,23 @@ pub struct Table {
 }
 
 impl Table {
-    pub(crate) fn parse(
+    pub(crate) fn new(
         name: TableName,
-        loaded: LoadedTable,
+        loaded: &LoadedTable,
+        metadata: Arc<TableMetadata>,
         parsed: Arc<ParsedFiles>,
         storages: &TableStorages,
         open_risk: Option<Risk>,
     ) -> Result<Self> {
-        let (metadata, refs) = parse(&loaded.location, &loaded.json)?;
-        check_initial_defaults(&metadata)?;
+        let has_snapshot = |id| metadata.notable_snapshots().any(|it| it.schema_id() == Some(id));
+        check_initial_defaults(&metadata.outline, has_snapshot)?;
         Ok(Self {
-            storage: storages.update(&name, &metadata, &loaded),
+            storage: storages.update(&name, &metadata.outline, loaded),
             name,
             risk_of_commits: open_risk.filter(|risk| risk.concerns(&metadata)),
-            metadata: Arc::new(metadata),
-            refs: Arc::new(refs),
-            metadata_location: loaded.location.into(),
+            refs: metadata.refs.clone(),
+            metadata,
+            metadata_location: loaded.location.as_str().into(),
             parsed,
         })
     }
@@ -89,7 +90,9 @@ impl Table {
             Err(error @ Error::Store(_)) if has_left && error.is_out_of_reach() => {
                 Err(Error::Missing(location.to_owned()))
             }
-            read => Ok(parse(location, &read?)?.0),
+            read => {
+                parsed(location, read?, Some(self.metadata.clone())).await.map(Arc::unwrap_or_clone)
+            }
         }
     }
 }

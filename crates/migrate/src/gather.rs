@@ -252,7 +252,7 @@ impl OldIndex {
         let metadata = &table.metadata;
         let has_lost_a_column = |snapshot_id: i64| {
             let schema =
-                metadata.snapshot_by_id(snapshot_id).and_then(|it| it.schema(metadata).ok());
+                metadata.snapshot_by_id(snapshot_id).and_then(|it| metadata.schema_of(it).cloned());
             let mut fields = schema.iter().flat_map(|it| it.field_id_to_name_map().keys());
             fields.any(|&field| metadata.current_schema().field_by_id(field).is_none())
         };

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use iceberg::spec::{Snapshot, SnapshotRetention};
+use iceberg::spec::SnapshotRetention;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
+use lakepin_lake::{Snapshot, Table};
 use serde::Serialize;
 
 use crate::gather::{Depth, OldIndex};
@@ -162,7 +162,7 @@ impl<'a> OldHistory<'a> {
 
     fn versions(&self) -> impl Iterator<Item = (&Snapshot, OldVersion)> {
         let snapshots = self.table.metadata.snapshots();
-        snapshots.filter_map(|it| Some((&**it, self.index.entry(self.own, it.snapshot_id())?)))
+        snapshots.filter_map(|it| Some((it, self.index.entry(self.own, it.snapshot_id())?)))
     }
 }
 

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use iceberg::spec::Snapshot;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Table, TableName};
+use lakepin_lake::{Snapshot, Table, TableName};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 

@@ -1,8 +1,7 @@
 //! The table properties and tags of formats 1 to 4. Format 1 kept its whole state in them.
 
-use iceberg::spec::TableMetadata;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 

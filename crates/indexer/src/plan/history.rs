@@ -1,20 +1,18 @@
 //! Walks a table's snapshots by their parents, never by time.
 
-use iceberg::spec::{SnapshotRef, TableMetadata};
+use lakepin_lake::{Snapshot, TableMetadata};
 use lakepin_version::SnapshotInfo;
 
 /// `snapshot`, then its ancestors for as far as they are retained.
 pub fn lineage<'a>(
     metadata: &'a TableMetadata,
-    snapshot: Option<&'a SnapshotRef>,
-) -> impl Iterator<Item = &'a SnapshotRef> {
-    let parent = |child: &&SnapshotRef| metadata.snapshot_by_id(child.parent_snapshot_id()?);
-    // A corrupt table's parents may form a circle.
-    std::iter::successors(snapshot, parent).take(metadata.snapshots().len())
+    snapshot: Option<&'a Snapshot>,
+) -> impl Iterator<Item = &'a Snapshot> {
+    metadata.line_from(snapshot.map(Snapshot::snapshot_id))
 }
 
 /// Where a snapshot stands among the table's. Version 1 has no sequence numbers.
-pub fn age_order(snapshot: &SnapshotRef) -> (i64, i64, i64) {
+pub fn age_order(snapshot: &Snapshot) -> (i64, i64, i64) {
     (snapshot.sequence_number(), snapshot.timestamp_ms(), snapshot.snapshot_id())
 }
 
@@ -26,13 +24,13 @@ pub fn is_cut_off(metadata: &TableMetadata, snapshot: &SnapshotInfo) -> bool {
 }
 
 /// Whether `one` was committed after `other`.
-pub fn is_after(one: &SnapshotRef, other: &SnapshotInfo) -> bool {
+pub fn is_after(one: &Snapshot, other: &SnapshotInfo) -> bool {
     age_order(one) > (other.sequence_number, other.committed_at_ms, other.id)
 }
 
 /// The snapshots that lead from `tip` to the head, oldest first. `None` if the head is not known to
 /// descend from it.
-pub fn since(metadata: &TableMetadata, tip: Option<i64>) -> Option<Vec<SnapshotRef>> {
+pub fn since(metadata: &TableMetadata, tip: Option<i64>) -> Option<Vec<Snapshot>> {
     let mut new = Vec::new();
     let mut reached = metadata.current_snapshot_id();
     for snapshot in lineage(metadata, metadata.current_snapshot()) {

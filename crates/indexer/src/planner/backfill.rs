@@ -6,10 +6,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
+use lakepin_lake::{Snapshot, Table};
 use lakepin_version::{Index, Lacking, Root, VersionEntry, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -123,7 +122,7 @@ impl<'a> Backfiller<'a> {
             lacking.chain(spoiled.into_iter().filter(|it| *it != current).filter_map(repair));
         let wanted = wanted.filter(|(snapshot, _)| !left_alone.contains(&snapshot.snapshot_id()));
         let named: HashSet<i64> = table.refs.values().map(|found| found.snapshot_id).collect();
-        let priority = |one: &SnapshotRef| (named.contains(&one.snapshot_id()), age_order(one));
+        let priority = |one: &Snapshot| (named.contains(&one.snapshot_id()), age_order(one));
         let mut wanted = wanted.sorted_by_key(|(snapshot, _)| priority(snapshot)).collect_vec();
         // The pipeline may yet skip one that is coming.
         for id in self.asked_for().into_iter().filter(|id| !coming.contains(id)) {
@@ -205,7 +204,7 @@ impl<'a> Backfiller<'a> {
     async fn backfill_what_fits(
         &mut self,
         table: &Table,
-        (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<VersionEntry>),
+        (snapshot, lacking, replaced): (&Snapshot, Lacking<'_>, Option<VersionEntry>),
         neighbours: (Option<Base>, VersionEntry, &Versions),
     ) -> Result<Base> {
         let mut are_its_own = false;
@@ -229,7 +228,7 @@ impl<'a> Backfiller<'a> {
     async fn backfill_one(
         &self,
         table: &Table,
-        (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<VersionEntry>),
+        (snapshot, lacking, replaced): (&Snapshot, Lacking<'_>, Option<VersionEntry>),
         (at_hand, later, versions): (Option<Base>, VersionEntry, &Versions),
     ) -> Result<Base> {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));

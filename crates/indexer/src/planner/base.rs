@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
-use lakepin_lake::{Manifest, Table};
+use lakepin_lake::{Manifest, Snapshot, Table};
 use lakepin_version::{Definition, VersionEntry, Versions};
 
 use super::load::VersionLoader;
@@ -27,7 +26,7 @@ pub struct VersionTarget<'a> {
     /// How its rows are read and indexed.
     pub shape: Arc<AppliedDefinition>,
     /// The snapshot.
-    pub snapshot: Option<&'a SnapshotRef>,
+    pub snapshot: Option<&'a Snapshot>,
     /// The snapshot's manifests.
     pub manifests: Vec<Manifest>,
 }
@@ -38,7 +37,7 @@ impl<'a> VersionTarget<'a> {
         table: &'a Table,
         definition: &'a Definition,
         shape: Arc<AppliedDefinition>,
-        snapshot: Option<&'a SnapshotRef>,
+        snapshot: Option<&'a Snapshot>,
     ) -> Result<Self> {
         Ok(Self {
             table,
@@ -112,7 +111,7 @@ impl<'a> VersionTarget<'a> {
 }
 
 /// The manifests of a snapshot. A table without one has none.
-pub async fn manifests(table: &Table, snapshot: Option<&SnapshotRef>) -> Result<Vec<Manifest>> {
+pub async fn manifests(table: &Table, snapshot: Option<&Snapshot>) -> Result<Vec<Manifest>> {
     let Some(snapshot) = snapshot else { return Ok(Vec::new()) };
     Ok(table.manifests(snapshot.snapshot_id()).await?)
 }

@@ -7,9 +7,8 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
-use lakepin_lake::Table;
+use lakepin_lake::{Snapshot, Table};
 use lakepin_version::{SnapshotInfo, tags};
 
 use crate::plan::history::{is_after, is_cut_off, since};
@@ -34,12 +33,12 @@ pub struct Leg {
     /// The snapshots that get a version, in order.
     pub stops: Vec<Stop>,
     /// All that are known to lie on the way, the head included.
-    pub passed: Vec<SnapshotRef>,
+    pub passed: Vec<Snapshot>,
 }
 
 /// A snapshot that gets a version, or the table without one.
 pub struct Stop {
-    pub snapshot: Option<SnapshotRef>,
+    pub snapshot: Option<Snapshot>,
     pub was_head: bool,
 }
 
@@ -74,7 +73,7 @@ impl Course {
     pub fn next(&mut self, table: &Table) -> ControlFlow<End, Leg> {
         let (metadata, head) = (&table.metadata, table.metadata.current_snapshot());
         let has_current_schema =
-            |one: &SnapshotRef| one.schema_id() == Some(metadata.current_schema_id());
+            |one: &Snapshot| one.schema_id() == Some(metadata.current_schema_id());
         let (new, guarded) = match self.tip {
             None => {
                 let base = self.base.filter(|_| self.resumes);
@@ -87,17 +86,16 @@ impl Course {
                 None => (Vec::new(), self.guarded(table)),
             },
         };
-        let tip = Some(head.map(|head| SnapshotInfo::of(head)));
+        let tip = Some(head.map(SnapshotInfo::of));
         if tip == self.tip {
             return ControlFlow::Continue(Leg { stops: Vec::new(), passed: new });
         }
         // Only a new pipeline indexes the columns that were dropped since a head was written.
-        let is_older = |one: &SnapshotRef| one.schema_id().is_some() && !has_current_schema(one);
+        let is_older = |one: &Snapshot| one.schema_id().is_some() && !has_current_schema(one);
         if self.is_following() && head.is_some_and(is_older) {
             return ControlFlow::Break(End::AfterQueue);
         }
-        let stop =
-            |was_head| move |one: &SnapshotRef| Stop { snapshot: Some(one.clone()), was_head };
+        let stop = |was_head| move |one: &Snapshot| Stop { snapshot: Some(one.clone()), was_head };
         let between = new.iter().dropping_back(1).filter(|_| new.len() <= MOST_STOPS);
         // The guard may have landed on a head that came and went between two reads of the table.
         let missed =
@@ -118,7 +116,7 @@ impl Course {
 
     /// The guard's snapshot, if it has been missed. It was the head when the guard was set, and beside
     /// a writer that expires all others at once, no other lasts until its version is built.
-    fn guarded<'a>(&self, table: &'a Table) -> Option<&'a SnapshotRef> {
+    fn guarded<'a>(&self, table: &'a Table) -> Option<&'a Snapshot> {
         let guard = tags(table).into_iter().find(|tag| tag.is_guard)?;
         table.metadata.snapshot_by_id(guard.snapshot_id).filter(|snapshot| {
             Some(guard.snapshot_id) != table.metadata.current_snapshot_id()

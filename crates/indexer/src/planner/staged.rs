@@ -10,10 +10,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::LiveFile;
+use lakepin_lake::{LiveFile, Snapshot};
 use lakepin_version::{SegmentEntry, VersionEntry, Versions};
 
 use super::load::VersionLoader;
@@ -26,8 +25,6 @@ use crate::jobs::Built;
 use crate::plan::contents::Contents;
 use crate::site::Site;
 
-/// The property of a snapshot's summary that names the one that it was cherry-picked from.
-const SOURCE_SNAPSHOT: &str = "source-snapshot-id";
 const PARALLEL_HEADERS: usize = 32;
 
 /// The published versions of any of `snapshots`.
@@ -50,8 +47,8 @@ struct Staged {
 
 impl Staged {
     /// The one that the summary of `snapshot` names, if that is a cherry-pick.
-    fn picked_by(snapshot: &SnapshotRef) -> Option<Self> {
-        let source = snapshot.summary().additional_properties.get(SOURCE_SNAPSHOT)?.parse().ok()?;
+    fn picked_by(snapshot: &Snapshot) -> Option<Self> {
+        let source = snapshot.summary().picked_from?;
         Some(Self { source, copy: Some(snapshot.snapshot_id()) })
     }
 
@@ -81,7 +78,7 @@ impl StagedSegments {
     /// That for the cherry-picks among `snapshots`, and for the last of their own `versions`.
     pub fn new(
         loader: Arc<VersionLoader>,
-        snapshots: &[SnapshotRef],
+        snapshots: &[Snapshot],
         versions: &[VersionEntry],
     ) -> Self {
         let reached = versions.last().and_then(|entry| entry.snapshot_id);

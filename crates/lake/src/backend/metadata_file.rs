@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadata, TableMetadataBuilder};
+use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadataBuilder};
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use lakepin_storage::settings::is_encryption;
 use serde::de::DeserializeOwned;
@@ -13,8 +13,8 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
 use super::{LoadedTable, Review};
-use crate::metadata::{Refs, parse, property_is};
-use crate::{Error, Properties, Result, Storage, TableName};
+use crate::metadata::{Outline, property_is};
+use crate::{Error, Properties, Result, Storage, TableMetadata, TableName};
 
 /// A metadata file that is stored, but that the catalog does not point at yet.
 pub(super) struct Staged {
@@ -30,11 +30,10 @@ pub(super) async fn stage(
     updates: &[TableUpdate],
     review: Option<&Review>,
 ) -> Result<Staged> {
-    let (metadata, refs) = parse(&base.location, &base.json)?;
-    check(&metadata, &refs, requirements)?;
-    let metadata = Arc::new(metadata);
+    let metadata = Arc::new(TableMetadata::parse(&base.location, &base.json, None)?);
+    check(&metadata, requirements)?;
     let updates = &match review {
-        Some(review) => review(&base.location, metadata.clone(), refs, updates.to_vec()).await?,
+        Some(review) => review(&base.location, metadata.clone(), updates.to_vec()).await?,
         None => updates.to_vec(),
     };
     let next = match annotated(base, &metadata, updates) {
@@ -49,7 +48,7 @@ pub(super) async fn stage(
     let number = name.split('-').next().and_then(|digits| digits.parse::<u32>().ok());
     let number = number.map_or(0, |number| number.saturating_add(1));
     Ok(Staged {
-        loaded: store(&base.storage, &metadata, folder, number, json).await?,
+        loaded: store(&base.storage, &metadata.outline, folder, number, json).await?,
         properties: metadata.properties().clone().into_iter().collect(),
     })
 }
@@ -79,22 +78,27 @@ pub(super) async fn first(
     store(storage, &table, folder.trim_end_matches('/'), 0, json).await
 }
 
-fn check(metadata: &TableMetadata, refs: &Refs, requirements: &[TableRequirement]) -> Result<()> {
+fn check(metadata: &TableMetadata, requirements: &[TableRequirement]) -> Result<()> {
     requirements.iter().try_for_each(|requirement| match requirement {
-        TableRequirement::RefSnapshotIdMatch { r#ref: name, snapshot_id }
-            if name != MAIN_BRANCH =>
-        {
-            let holds = refs.get(name).map(|found| found.snapshot_id) == *snapshot_id;
-            holds.then_some(()).ok_or_else(|| Error::Conflict(format!("ref {name} has changed")))
+        TableRequirement::RefSnapshotIdMatch { r#ref: name, snapshot_id } => {
+            let found = match name.as_str() {
+                MAIN_BRANCH => metadata.current_snapshot_id(),
+                _ => metadata.refs.get(name).map(|found| found.snapshot_id),
+            };
+            let changed = || Error::Conflict(format!("ref {name} has changed"));
+            (found == *snapshot_id).then_some(()).ok_or_else(changed)
         }
-        other => other.check(Some(metadata)).map_err(|unmet| Error::Conflict(unmet.to_string())),
+        other => {
+            let outcome = other.check(Some(&metadata.outline));
+            outcome.map_err(|unmet| Error::Conflict(unmet.to_string()))
+        }
     })
 }
 
 /// Stores `json` as file `number` in `folder`, packed and encrypted as `table`'s properties say.
 async fn store(
     storage: &Storage,
-    table: &TableMetadata,
+    table: &Outline,
     folder: &str,
     number: u32,
     json: Vec<u8>,
@@ -175,8 +179,8 @@ fn field<T: DeserializeOwned + Default>(
 }
 
 fn rebuilt(base: &LoadedTable, updates: &[TableUpdate]) -> iceberg::Result<Vec<u8>> {
-    // Not `parse`, whose format version must never be written.
-    let metadata: TableMetadata = serde_json::from_slice(&base.json)?;
+    // Not our own form of it, which must never be written.
+    let metadata: iceberg::spec::TableMetadata = serde_json::from_slice(&base.json)?;
     let builder = metadata.into_builder(Some(base.location.clone()));
     let built = updates.iter().try_fold(builder, |b, update| update.clone().apply(b))?.build()?;
     Ok(serde_json::to_vec(&built.metadata)?)

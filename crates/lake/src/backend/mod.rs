@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
-use iceberg::spec::TableMetadata;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use sqlx::{Postgres, Sqlite};
 
@@ -29,8 +28,7 @@ use self::sql::Sql;
 pub use self::sql::{
     HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements, verify_pinned_certificate,
 };
-use crate::metadata::Refs;
-use crate::{Error, LoadedTable, Result, Risk, Storage, Table, TableName};
+use crate::{Error, LoadedTable, Result, Risk, Storage, Table, TableMetadata, TableName};
 
 /// The longest that any call about one table takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
@@ -57,8 +55,7 @@ pub struct ListedTable {
 
 /// Judges the very state of a table that a commit is about to change, and fits the updates to it. That
 /// state is given by its file's location and contents.
-pub type Review =
-    Arc<dyn Fn(&str, Arc<TableMetadata>, Refs, Vec<TableUpdate>) -> Reviewed + Send + Sync>;
+pub type Review = Arc<dyn Fn(&str, Arc<TableMetadata>, Vec<TableUpdate>) -> Reviewed + Send + Sync>;
 type Reviewed = BoxFuture<'static, Result<Vec<TableUpdate>>>;
 
 /// One kind of catalog.
@@ -106,6 +103,11 @@ pub trait Backend: Send + Sync {
 
     /// The table's present metadata file, if the catalog only points at one and we read it ourselves.
     async fn pointer(&self, _: &TableName) -> Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// The table's present state with only the snapshots that refs name, if the catalog can be asked for that.
+    async fn load_briefly(&self, _: &TableName) -> Result<Option<LoadedTable>> {
         Ok(None)
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Rest {
     have_tokens: Mutex<HashSet<TableName>>,
     /// When each table's restrictions and keys were last accepted.
     accepted_at: Mutex<HashMap<TableName, Instant>>,
+    /// The last brief answers. Their ETags need not be those of whole ones.
+    briefs: Mutex<HashMap<TableName, LoadedTable>>,
 }
 
 /// A table's storage settings, and the prefixes that it has credentials for, with their lasting keys.
@@ -136,8 +138,8 @@ impl ErrorMeaning {
 impl Rest {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
         let session = Arc::new(Session::new(config)?);
-        let (storages, have_tokens, accepted_at) = Default::default();
-        Ok(Self { session, plain: Storage::default(), storages, have_tokens, accepted_at })
+        let (storages, have_tokens, accepted_at, briefs) = Default::default();
+        Ok(Self { session, plain: Storage::default(), storages, have_tokens, accepted_at, briefs })
     }
 
     /// See [`CatalogConfig::storage_beside`].
@@ -146,7 +148,7 @@ impl Rest {
             return Ok(self.plain.with_properties(&self.session.server().await?.properties));
         };
         for name in table.readings() {
-            match self.load_briefly(&name).await {
+            match self.brief_reply(&name).await {
                 Err(Error::NoSuchTable(_)) => {}
                 reply => {
                     return Ok(self.storage(&name, &reply?).await?.preferring_own_credentials());
@@ -181,7 +183,34 @@ impl Rest {
         Ok(storage)
     }
 
-    async fn load_briefly(&self, name: &TableName) -> Result<TableReply> {
+    /// Whether the table's restrictions and keys need not be asked for yet.
+    fn is_recent(&self, name: &TableName) -> bool {
+        self.accepted_at.lock().get(name).is_some_and(|at| at.elapsed() < ETAG_LIFE)
+    }
+
+    /// Sends a `request` for a table, to which the last answer may be `known`.
+    async fn load_if_changed(
+        &self,
+        name: &TableName,
+        mut request: RequestBuilder,
+        known: Option<LoadedTable>,
+    ) -> Result<LoadedTable> {
+        if let Some(etag) = known.as_ref().and_then(|it| it.etag.as_ref())
+            && self.is_recent(name)
+        {
+            request = request.header(IF_NONE_MATCH, etag);
+        }
+        let reply = self.session.send(request).await?;
+        if let Some(known) = known.filter(|_| reply.status == StatusCode::NOT_MODIFIED) {
+            return Ok(known);
+        }
+        let etag = reply.etag.clone();
+        let table = self.table_in(name, reply).await?;
+        let storage = self.accept(name, &table).await?;
+        Ok(table.into_loaded(storage, etag))
+    }
+
+    async fn brief_reply(&self, name: &TableName) -> Result<TableReply> {
         self.table_in(name, send_brief_load(&self.session, name).await?).await
     }
 
@@ -283,6 +312,7 @@ impl Namespaces for Rest {
         let listed: HashSet<_> = names.iter().collect();
         self.storages.lock().retain(|name, _| name.namespace != namespace || listed.contains(name));
         self.accepted_at.lock().retain(|_, at| at.elapsed() < ETAG_LIFE);
+        self.briefs.lock().retain(|name, _| self.is_recent(name));
         Ok(names.into_iter().map(|name| ListedTable { name, location: None }).collect())
     }
 }
@@ -302,30 +332,23 @@ impl Backend for Rest {
     }
 
     async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable> {
-        let mut request = about(&self.session, Method::GET, name).await?;
-        let is_recent =
-            self.accepted_at.lock().get(name).is_some_and(|at| at.elapsed() < ETAG_LIFE);
-        match known.as_ref().and_then(|known| Some((known, known.etag.as_ref()?))) {
-            Some((_, etag)) if is_recent => request = request.header(IF_NONE_MATCH, etag),
-            Some((known, _)) => {
-                let brief = self.load_briefly(name).await?;
-                if brief.metadata_location.as_ref() == Some(&known.location) {
-                    let storage = self.accept(name, &brief).await?;
-                    return Ok(LoadedTable { storage, ..known.clone() });
-                }
-            }
-            None => {}
-        }
-        let reply = self.session.send(request).await?;
-        match (reply.status, known) {
-            (StatusCode::NOT_MODIFIED, Some(known)) => Ok(known),
-            _ => {
-                let etag = reply.etag.clone();
-                let table = self.table_in(name, reply).await?;
-                let storage = self.accept(name, &table).await?;
-                Ok(table.into_loaded(storage, etag))
+        if let Some(known) = known.as_ref().filter(|it| it.etag.is_some() && !self.is_recent(name))
+        {
+            let brief = self.brief_reply(name).await?;
+            if brief.metadata_location.as_ref() == Some(&known.location) {
+                let storage = self.accept(name, &brief).await?;
+                return Ok(LoadedTable { storage, ..known.clone() });
             }
         }
+        self.load_if_changed(name, about(&self.session, Method::GET, name).await?, known).await
+    }
+
+    async fn load_briefly(&self, name: &TableName) -> Result<Option<LoadedTable>> {
+        let known = self.briefs.lock().get(name).cloned();
+        let request = brief_request(&self.session, name).await?;
+        let brief = self.load_if_changed(name, request, known).await?;
+        self.briefs.lock().insert(name.clone(), brief.clone());
+        Ok(Some(brief))
     }
 
     async fn locate(&self, name: &TableName) -> Result<LoadedTable> {
@@ -427,7 +450,11 @@ async fn load_access(session: &Session, table: &TableName) -> Result<TableReply>
     send_brief_load(session, table).await?.parse()
 }
 
-/// Asks for all of a table but its history.
 async fn send_brief_load(session: &Session, table: &TableName) -> Result<RestReply> {
-    session.send(about(session, Method::GET, table).await?.query(&[("snapshots", "refs")])).await
+    session.send(brief_request(session, table).await?).await
+}
+
+/// Asks for all of a table but its history.
+async fn brief_request(session: &Session, table: &TableName) -> Result<RequestBuilder> {
+    Ok(about(session, Method::GET, table).await?.query(&[("snapshots", "refs")]))
 }

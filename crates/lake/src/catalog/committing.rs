@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use iceberg::spec::{MAIN_BRANCH, TableMetadata};
+use iceberg::spec::MAIN_BRANCH;
 use iceberg::{TableRequirement, TableUpdate};
 
 use super::Catalog;
 use crate::backend::{Review, limited};
-use crate::{Error, Result, Table};
+use crate::{Error, Result, Table, TableMetadata};
 
 /// Writers that get in before so many tries in a row never pause.
 const JUDGED_TRIES: usize = 4;
@@ -94,9 +94,10 @@ impl Catalog {
 
     fn review_of(&self, table: Table) -> Review {
         let catalog = self.clone();
-        Arc::new(move |location, metadata, refs, updates| {
+        Arc::new(move |location, metadata, updates| {
             let (catalog, metadata_location) = (catalog.clone(), location.into());
-            let now = Table { metadata, refs: Arc::new(refs), metadata_location, ..table.clone() };
+            let now =
+                Table { refs: metadata.refs.clone(), metadata, metadata_location, ..table.clone() };
             Box::pin(async move {
                 catalog.require_permit_still(&now).await?;
                 let replanned = catalog.replan.map(|replan| replan(&now.metadata, &updates));

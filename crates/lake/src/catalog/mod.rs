@@ -284,7 +284,7 @@ impl Catalog {
 
     /// What a process that [reads through](Self::read_through) this one asks for. None if it is to read the store.
     pub async fn patch_for(&self, request: &PatchRequest) -> Option<Patch> {
-        self.loader.relay.patch_for(request, &self.loader.known(&request.table)?).await
+        self.loader.patch_for(request).await
     }
 
     /// `table`, or another state of it, such that no writer can still overwrite the commits that it shows.

@@ -21,8 +21,8 @@ pub(crate) use self::homes::Homes;
 pub(crate) use self::search::TableSearch;
 use self::seen::{DiscoveredTable, KnownCatalog};
 use crate::backend::listing::PARALLEL_LISTINGS;
-use crate::loader::{Loader, Remembered};
-use crate::{Error, LoadedTable, Result, Table, TableName};
+use crate::loader::{Fetched, Loader, Remembered};
+use crate::{Error, Result, Table, TableName};
 
 const PARALLEL_VISITS: usize = 32;
 
@@ -57,8 +57,8 @@ impl Discovery {
     }
 
     /// Learns from a state that was loaded for another purpose.
-    pub async fn remember(&self, name: &TableName, loaded: LoadedTable) -> Result<Table> {
-        let Remembered { table, is_new } = self.loader.remember(name, loaded).await?;
+    pub async fn remember(&self, name: &TableName, state: impl Into<Fetched>) -> Result<Table> {
+        let Remembered { table, is_new } = self.loader.remember(name, state.into()).await?;
         if is_new {
             self.note(&table);
         }

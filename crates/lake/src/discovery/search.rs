@@ -16,6 +16,7 @@ use super::seen::{DiscoveryTask, KnownCatalog, SeenRegistry};
 use super::survey::Errand;
 use super::{Discovery, home};
 use crate::backend::limited;
+use crate::loader::Fetched;
 use crate::{Error, FileLook, LoadedTable, Result, TableName, home_of_file};
 
 /// A call that will be repeated goes on once no task has ended for this long. The slow ones then
@@ -210,7 +211,7 @@ impl TableSearch {
     /// catalog may hold any number of tables whose files we cannot read.
     async fn load(&self, name: &TableName) -> Result<LoadedTable> {
         let (discovery, loader) = (&self.discovery, &self.discovery.loader);
-        let loaded = loader.fetch(name).await;
+        let loaded = loader.fetch(name).await.map(Fetched::sketched);
         // Its files are the last that another table may show.
         if matches!(loaded, Err(Error::Restricted(_))) && loader.storages.needs_homes() {
             let located = limited(loader.backend.locate(name), Error::Catalog).await?;

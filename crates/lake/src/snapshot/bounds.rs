@@ -4,12 +4,13 @@ use std::collections::HashMap;
 use std::mem::discriminant;
 
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as FILE_PATH;
-use iceberg::spec::{PrimitiveType, TableMetadata};
+use iceberg::spec::PrimitiveType;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
 use super::avro::AvroRecord;
 
+use crate::TableMetadata;
 /// The ranges of a file's integer and string columns, which is what keys are.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bounds(Box<[BoundedColumn]>);

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::avro::{AvroRecord, AvroResult, parse, records};
 use super::stored_digest;
-use crate::metadata::manifests_without_list;
 use crate::{Error, Result, Table};
 
 pub(super) const ENCRYPTED: &str = "it is encrypted, which is not supported";
@@ -52,11 +51,11 @@ impl Table {
         let snapshot = self.metadata.snapshot_by_id(snapshot_id);
         let snapshot = snapshot.ok_or_else(|| Error::Missing(format!("snapshot {snapshot_id}")))?;
         let location = snapshot.manifest_list();
-        if let Some(manifests) = manifests_without_list(location) {
+        if let Some(manifests) = snapshot.manifests_without_list() {
             let listed = |at: String| Manifest { location: at.into(), ..Manifest::default() };
             return Ok(manifests.into_iter().map(listed).collect());
         }
-        if snapshot.encryption_key_id().is_some() {
+        if snapshot.is_encrypted() {
             return Err(Error::unreadable(location, ENCRYPTED));
         }
         let bytes = self.storage.get(location).await?;

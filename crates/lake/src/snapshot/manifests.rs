@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as FILE_PATH;
-use iceberg::spec::{PartitionSpec, PrimitiveLiteral, TableMetadata, Transform};
+use iceberg::spec::{PartitionSpec, PrimitiveLiteral, Transform};
 use lakepin_blocks::to_bytes;
 use lakepin_pages::{Constant, FileFacts};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,7 +14,7 @@ use super::avro::{AvroRecord, AvroResult, PartitionTypes, parse, property, recor
 use super::bounds::{Bounds, BoundsReader};
 use super::list::{ENCRYPTED, Manifest};
 use super::{Delete, DeleteFile, DeleteKind, FileScope, LiveFile, PARALLEL_READS};
-use crate::{Result, Table};
+use crate::{Result, Table, TableMetadata};
 
 /// About what an entry takes beyond its bounds.
 const ENTRY_BYTES: usize = 400;

@@ -8,7 +8,7 @@ use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::metadata_columns::{delete_file_path_field, delete_file_pos_field};
 use iceberg::spec::*;
 use iceberg::{TableCreation, TableUpdate};
-use lakepin_lake::{Catalog, CatalogConfig, Result, Table, TableName};
+use lakepin_lake::{Catalog, CatalogConfig, Result, Table, TableMetadata, TableName};
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use tempfile::TempDir;

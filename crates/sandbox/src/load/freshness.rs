@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use iceberg::spec::SnapshotRef;
+use lakepin_lake::Snapshot;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -18,11 +18,7 @@ const FRESHNESS_BOUND: Duration = Duration::from_secs(60);
 impl LoadRun {
     /// Asks a node for `snapshot` or a later one, and returns its refusal, if any. An answer from
     /// an older snapshot is an error.
-    pub(super) async fn ask_for(
-        &self,
-        turn: u64,
-        snapshot: &SnapshotRef,
-    ) -> Result<Option<NoAnswer>> {
+    pub(super) async fn ask_for(&self, turn: u64, snapshot: &Snapshot) -> Result<Option<NoAnswer>> {
         let at_least = snapshot.snapshot_id().to_string();
         let request = json!({"filter": "frame_id < 0", "snapshot": {"at_least": at_least}});
         let served = match self.search(turn, request, FRESHNESS_BOUND).await.1 {
@@ -51,7 +47,7 @@ impl LoadRun {
     }
 
     /// Asks one node after another, since any may be down or shedding load.
-    async fn probe(self: Arc<Self>, snapshot: SnapshotRef) -> Result<f64> {
+    async fn probe(self: Arc<Self>, snapshot: Snapshot) -> Result<f64> {
         let age_ms = || (chrono::Utc::now().timestamp_millis() - snapshot.timestamp_ms()) as f64;
         let mut turn = snapshot.sequence_number() as u64;
         while age_ms() < FRESHNESS_BOUND.as_millis() as f64 {

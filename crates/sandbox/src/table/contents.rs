@@ -11,9 +11,9 @@ use arrow::datatypes::Int64Type;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
     DataFile, DataFileFormat, Manifest, ManifestContentType, ManifestEntry, ManifestFile,
-    ManifestList, Snapshot,
+    ManifestList,
 };
-use lakepin_lake::Table;
+use lakepin_lake::{Snapshot, Table};
 use roaring::RoaringTreemap;
 use tokio::task::spawn_blocking;
 

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{MAIN_BRANCH, ManifestFile, ManifestList, SnapshotRef};
+use iceberg::spec::{MAIN_BRANCH, ManifestFile, ManifestList};
 use iceberg::{TableRequirement, TableUpdate};
-use lakepin_lake::{Catalog, Table};
+use lakepin_lake::{Catalog, Snapshot, Table};
 use serde_json::json;
 
 use super::TableWriter;
@@ -39,10 +39,7 @@ impl TableWriter {
         Ok(())
     }
 
-    async fn remove_snapshots(
-        &self,
-        retention: Duration,
-    ) -> Result<(Table, Vec<SnapshotRef>, u32)> {
+    async fn remove_snapshots(&self, retention: Duration) -> Result<(Table, Vec<Snapshot>, u32)> {
         let _turn = self.turn.lock().await;
         let oldest_ms = chrono::Utc::now().timestamp_millis() - retention.as_millis() as i64;
         let mut failed_attempts = 0;
@@ -66,11 +63,7 @@ impl TableWriter {
     }
 
     /// The manifest lists, manifests, data files and delete files that only the `expired` snapshots need.
-    async fn unused_files(
-        &self,
-        table: &Table,
-        expired: &[SnapshotRef],
-    ) -> Result<HashSet<String>> {
+    async fn unused_files(&self, table: &Table, expired: &[Snapshot]) -> Result<HashSet<String>> {
         let retained: Vec<_> = table.metadata.snapshots().cloned().collect();
         let (old, kept) =
             futures::try_join!(manifests_of(table, expired), manifests_of(table, &retained))?;
@@ -104,7 +97,7 @@ impl TableWriter {
 pub(super) async fn remove(
     catalog: &Catalog,
     table: &Table,
-    expired: &[SnapshotRef],
+    expired: &[Snapshot],
 ) -> lakepin_lake::Result<Table> {
     // Writers move `main` too often for a large table's expiry. If it has gone back to one of these, we
     // cannot build the new metadata, but a server would remove the branch.
@@ -124,7 +117,7 @@ pub(super) async fn remove(
 /// By location, the manifests of `snapshots`, each with the number of those that have it.
 async fn manifests_of(
     table: &Table,
-    snapshots: &[SnapshotRef],
+    snapshots: &[Snapshot],
 ) -> Result<HashMap<String, (ManifestFile, usize)>> {
     let reads: Vec<_> = snapshots.iter().map(|it| table.storage.get(it.manifest_list())).collect();
     let (mut lists, mut all) =

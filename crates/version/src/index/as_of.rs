@@ -5,8 +5,7 @@
 //! the next one only if something shows that the two were always neighbours. Otherwise the index's log
 //! may tell, or a metadata file from before the expiry.
 
-use iceberg::spec::TableMetadata;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 
 use crate::error::Result;
 use crate::index::Index;

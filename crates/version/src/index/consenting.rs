@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::TableMetadata;
-use lakepin_lake::{Catalog, Error as LakeError, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Table, TableMetadata};
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};

@@ -1,8 +1,8 @@
 //! Finds the version that answers a request for a snapshot.
 
-use iceberg::spec::{MAIN_BRANCH, SnapshotReference, TableMetadata};
+use iceberg::spec::{MAIN_BRANCH, SnapshotReference};
 use itertools::Itertools;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 
 use crate::error::Result;
 use crate::index::Index;
@@ -54,7 +54,11 @@ impl Index {
     /// Whether the table and the state show that `main` has left snapshot `id`. It reads nothing.
     pub fn has_left(&self, id: i64) -> bool {
         let recent = Versions::recent(&self.state.log);
-        !self.may_yet_show(id) && answer(self, &recent, &WantedSnapshot::AtLeast(id)).is_off_main()
+        // Peers name each new snapshot before it is read here, and all of `main` would be searched for it.
+        let is_known = Lineage { table: &self.table.metadata, log: &recent }.link(id).is_some();
+        is_known
+            && !self.may_yet_show(id)
+            && answer(self, &recent, &WantedSnapshot::AtLeast(id)).is_off_main()
     }
 
     /// The sequence number of a recent snapshot, also if that has expired. It reads nothing.
@@ -160,8 +164,7 @@ fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) ->
         || table.metadata.history().iter().any(|entry| entry.snapshot_id == id);
     let mut branches = table.refs.iter().filter(|(_, found)| found.is_branch());
     let snapshot = table.metadata.snapshot_by_id(id);
-    let is_staged = snapshot
-        .is_some_and(|it| it.summary().additional_properties.contains_key("wap.id"))
+    let is_staged = snapshot.is_some_and(|it| it.summary().is_staged)
         && snapshot.and_then(|it| it.parent_snapshot_id()) == main.first().copied();
     let leads_to_it =
         |branch: &SnapshotReference| lineage.line(Some(branch.snapshot_id)).any(|it| it == id);
@@ -198,8 +201,5 @@ fn descent(state: &IndexState, lineage: Lineage<'_>, from: i64, to: i64) -> Reso
 }
 
 fn is_picked_from(table: &TableMetadata, copy: i64, source: i64) -> bool {
-    let named = |copy| {
-        table.snapshot_by_id(copy)?.summary().additional_properties.get("source-snapshot-id")
-    };
-    named(copy).is_some_and(|named| named.parse() == Ok(source))
+    table.snapshot_by_id(copy).is_some_and(|it| it.summary().picked_from == Some(source))
 }

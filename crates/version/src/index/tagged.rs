@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use iceberg::spec::Snapshot;
 use itertools::Itertools;
+use lakepin_lake::Snapshot;
 
 use crate::error::Result;
 use crate::index::Index;

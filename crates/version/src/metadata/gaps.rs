@@ -8,9 +8,8 @@
 
 use std::collections::HashSet;
 
-use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
-use lakepin_lake::Table;
+use lakepin_lake::{Snapshot, Table};
 
 use crate::metadata::snapshots::{line_from, order_of};
 
@@ -32,18 +31,18 @@ pub(crate) fn leaves_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> bool 
     let staying = table.refs.iter().filter(|(name, _)| !going(name)).map(|(_, it)| it.snapshot_id);
     let held: HashSet<_> =
         staying.chain(line_from(metadata, metadata.current_snapshot_id())).collect();
-    let is_loose = |it: &&SnapshotRef| !held.contains(&it.snapshot_id());
-    let is_root = |it: &&SnapshotRef| {
+    let is_loose = |it: &&Snapshot| !held.contains(&it.snapshot_id());
+    let is_root = |it: &&Snapshot| {
         it.parent_snapshot_id().is_none_or(|id| metadata.snapshot_by_id(id).is_none())
     };
     let roots = metadata.snapshots().filter(is_root).collect_vec();
     // Format 1 has no sequence numbers, and its writers' clocks prove no order.
-    let has_an_older = |root: &SnapshotRef| {
+    let has_an_older = |root: &Snapshot| {
         roots.iter().filter(|it| it.sequence_number() <= root.sequence_number()).nth(1).is_some()
     };
     let oldest = |head| order_of(metadata, line_from(metadata, Some(head)).last()?);
     let start = heads(table, &going).into_iter().filter_map(oldest).max();
-    let is_behind = |it: &SnapshotRef| start.is_some_and(|start| it.sequence_number() <= start.0);
+    let is_behind = |it: &Snapshot| start.is_some_and(|start| it.sequence_number() <= start.0);
     metadata.snapshots().filter(is_loose).any(is_behind)
         || roots.iter().copied().filter(is_loose).any(has_an_older)
 }

@@ -3,9 +3,9 @@
 
 use std::collections::HashSet;
 
-use iceberg::spec::{MetadataLog, SnapshotLog, SnapshotRef, TableMetadata};
+use iceberg::spec::{MetadataLog, SnapshotLog};
 use itertools::Itertools;
-use lakepin_lake::{Error as LakeError, Table};
+use lakepin_lake::{Error as LakeError, Snapshot, Table, TableMetadata};
 
 use crate::error::Result;
 
@@ -25,12 +25,12 @@ pub(crate) async fn first_state_after(table: &Table, at_ms: i64) -> Result<Optio
 
 pub(crate) fn is_first_commit(table: &TableMetadata, entry: &SnapshotLog) -> bool {
     let is_it =
-        |it: &SnapshotRef| it.sequence_number() == 1 && entry.timestamp_ms <= it.timestamp_ms();
+        |it: &Snapshot| it.sequence_number() == 1 && entry.timestamp_ms <= it.timestamp_ms();
     has_lost_none(table) || table.snapshot_by_id(entry.snapshot_id).is_some_and(is_it)
 }
 
 /// The snapshot whose commit made `entry`, unless `main` was moved to it.
-fn commit_of<'a>(metadata: &'a TableMetadata, entry: &SnapshotLog) -> Option<&'a SnapshotRef> {
+fn commit_of<'a>(metadata: &'a TableMetadata, entry: &SnapshotLog) -> Option<&'a Snapshot> {
     metadata.snapshot_by_id(entry.snapshot_id).filter(|it| it.timestamp_ms() == entry.timestamp_ms)
 }
 

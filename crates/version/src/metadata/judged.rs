@@ -7,9 +7,9 @@ use std::collections::{BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 
 use futures::{StreamExt, stream};
-use iceberg::spec::{FormatVersion, TableMetadata};
+use iceberg::spec::FormatVersion;
 use itertools::Itertools;
-use lakepin_lake::{Error, Result, Table};
+use lakepin_lake::{Error, Result, Table, TableMetadata};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

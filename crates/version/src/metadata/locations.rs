@@ -8,7 +8,7 @@ use lakepin_lake::{Table, home_of_file, is_within};
 pub(crate) fn homes_of(table: &Table, by_snapshots: bool) -> Vec<String> {
     let metadata = &table.metadata;
     let logged = metadata.metadata_log().iter().map(|entry| entry.metadata_file.as_str());
-    let lists = metadata.snapshots().map(|it| it.manifest_list()).filter(|_| by_snapshots);
+    let lists = metadata.notable_snapshots().map(|it| it.manifest_list()).filter(|_| by_snapshots);
     let earlier = logged.chain(lists).filter_map(home_of_file);
     [metadata.location()].into_iter().chain(earlier).dedup().unique().map(str::to_owned).collect()
 }

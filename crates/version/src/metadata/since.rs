@@ -2,9 +2,8 @@
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
-use std::iter::successors;
 
-use iceberg::spec::{Snapshot, TableMetadata};
+use lakepin_lake::{Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 /// The table at one moment, such as when the index was created.
@@ -24,7 +23,7 @@ impl Since {
         Self {
             head: table.current_snapshot_id(),
             last_sequence_number: table.last_sequence_number(),
-            last_commit_ms: table.snapshots().map(|s| s.timestamp_ms()).max().unwrap_or(0),
+            last_commit_ms: table.last_snapshot_ms().unwrap_or(0),
         }
     }
 
@@ -41,10 +40,9 @@ impl Since {
 
     /// The snapshots of `main` that descend from the head of that moment.
     fn descendants(self, table: &TableMetadata) -> HashSet<i64> {
-        let parent_of = |id: &i64| table.snapshot_by_id(*id)?.parent_snapshot_id();
-        let line = successors(table.current_snapshot_id(), parent_of);
-        let line: Vec<i64> = line.take(table.snapshots().len() + 1).collect();
-        let later = line.iter().position(|id| Some(*id) == self.head).unwrap_or(0);
-        line[..later].iter().copied().collect()
+        let line = table.line_from(table.current_snapshot_id().filter(|id| Some(*id) != self.head));
+        let is_child = |it: &Snapshot| self.head.is_some() && it.parent_snapshot_id() == self.head;
+        let later = line.clone().position(is_child);
+        line.take(later.map_or(0, |oldest| oldest + 1)).map(Snapshot::snapshot_id).collect()
     }
 }

@@ -2,8 +2,7 @@
 
 use std::collections::HashSet;
 
-use iceberg::spec::{Operation, SnapshotRef, TableMetadata};
-use lakepin_lake::Table;
+use lakepin_lake::{Snapshot, Table, TableMetadata};
 
 pub(crate) fn oldest_first(table: &Table) -> Vec<i64> {
     let mut snapshots: Vec<_> = table.metadata.snapshots().collect();
@@ -18,13 +17,7 @@ pub(crate) fn order_of(table: &TableMetadata, snapshot_id: i64) -> Option<(i64, 
 
 /// The snapshot `head` and its ancestors, up to the first that has expired.
 pub(crate) fn line_from(table: &TableMetadata, head: Option<i64>) -> impl Iterator<Item = i64> {
-    let retained = |id: Option<i64>| table.snapshot_by_id(id?);
-    let line = std::iter::successors(retained(head), move |it| retained(it.parent_snapshot_id()));
-    line.map(|it| it.snapshot_id()).take(table.snapshots().len())
-}
-
-fn count(snapshot: &SnapshotRef, key: &str) -> Option<u64> {
-    snapshot.summary().additional_properties.get(key)?.parse().ok()
+    table.line_from(head).map(Snapshot::snapshot_id)
 }
 
 /// The first retained snapshot after this `order` that is not of another branch than `main`. Expiry may
@@ -45,7 +38,7 @@ pub(crate) fn needs_pin(table: &TableMetadata, snapshot_id: i64, successor: Opti
     let added_to = |id: &i64| {
         let snapshot = table.snapshot_by_id(*id)?;
         let parent = table.snapshot_by_id(snapshot.parent_snapshot_id()?);
-        let only_adds = is_append(snapshot)
+        let only_adds = snapshot.summary().is_append
             || parent.is_some_and(|parent| counts_show_no_removal(parent, snapshot));
         snapshot.parent_snapshot_id().filter(|_| only_adds)
     };
@@ -53,18 +46,11 @@ pub(crate) fn needs_pin(table: &TableMetadata, snapshot_id: i64, successor: Opti
     table.snapshot_by_id(snapshot_id).is_some() && !line.any(|id| id == snapshot_id)
 }
 
-/// In format 1 a snapshot may have no summary, which the library reads as an empty one of an append.
-fn is_append(snapshot: &SnapshotRef) -> bool {
-    let summary = snapshot.summary();
-    summary.operation == Operation::Append
-        && (snapshot.sequence_number() > 0 || !summary.additional_properties.is_empty())
-}
-
 /// An upsert by delete files calls itself an overwrite, although it keeps every data file.
-fn counts_show_no_removal(parent: &SnapshotRef, child: &SnapshotRef) -> bool {
-    let added = count(child, "added-data-files").unwrap_or(0);
-    let totals = count(parent, "total-data-files").zip(count(child, "total-data-files"));
-    count(child, "deleted-data-files").unwrap_or(0) == 0
+fn counts_show_no_removal(parent: &Snapshot, child: &Snapshot) -> bool {
+    let added = child.summary().added_files.unwrap_or(0);
+    let totals = parent.summary().total_files.zip(child.summary().total_files);
+    child.summary().deleted_files.unwrap_or(0) == 0
         && totals
             .is_some_and(|(before, after)| before > 0 && before.checked_add(added) == Some(after))
 }
@@ -86,7 +72,7 @@ mod tests {
             "schema": {"type": "struct", "fields": []}, "partition-spec": [],
             "current-snapshot-id": 2, "snapshots": [snapshot(1), child],
         });
-        serde_json::from_value(table).unwrap()
+        TableMetadata::parse("t", table.to_string().as_bytes(), None).unwrap()
     }
 
     /// B121.

@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, stream};
-use iceberg::spec::{SnapshotLog, TableMetadata};
+use iceberg::spec::SnapshotLog;
 use itertools::Itertools;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 
 use crate::error::Result;
 use crate::index::Index;
@@ -174,12 +174,11 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
                 continue;
             }
             let snapshot = metadata.snapshot_by_id(id);
-            match self.log.side_link(id).or(snapshot.map(|it| SnapshotLink::of(it))) {
+            match self.log.side_link(id).or(snapshot.map(SnapshotLink::of)) {
                 Some(link) => {
                     self.found.insert(id, (snapshot.map_or(0, |it| it.timestamp_ms()), link));
                     open.extend(link.parent);
-                    if definition.first_snapshot() != Some(id)
-                        && snapshot.is_some_and(|it| is_covered(it))
+                    if definition.first_snapshot() != Some(id) && snapshot.is_some_and(&is_covered)
                     {
                         self.young.extend(link.parent.into_iter().chain([id]));
                     }

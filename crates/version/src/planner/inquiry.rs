@@ -4,8 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use iceberg::spec::TableMetadata;
-use lakepin_lake::{Error as LakeError, Table};
+use lakepin_lake::{Error as LakeError, Table, TableMetadata};
 use tokio::time::timeout;
 
 use crate::error::Result;

@@ -6,10 +6,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use iceberg::spec::TableMetadata;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 
 use crate::index::Index;
 use crate::metadata::since::Since;

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::TableUpdate;
-use iceberg::spec::TableMetadata;
 use itertools::Itertools;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 use tokio::time::Instant;
 
 use crate::index::Index;

@@ -35,9 +35,8 @@ fn doubts<'a>(index: &'a Index, log: &Versions) -> Vec<(SnapshotLog, Option<&'a 
         .filter(|it| it.timestamp_ms() < log_begins_ms && !known.contains(&it.snapshot_id()))
         .map(|it| SnapshotLog { snapshot_id: it.snapshot_id(), timestamp_ms: it.timestamp_ms() });
     let is_covered = index.latest().covers(metadata);
-    let can_be_searched = |id: i64| {
-        log.entry(id).is_some() || metadata.snapshot_by_id(id).is_some_and(|it| is_covered(it))
-    };
+    let can_be_searched =
+        |id: i64| log.entry(id).is_some() || metadata.snapshot_by_id(id).is_some_and(&is_covered);
     (logged.chain(cut_off.map(|start| (start, None))))
         .filter(|(start, _)| can_be_searched(start.snapshot_id))
         .sorted_by_key(|(start, _)| std::cmp::Reverse((start.timestamp_ms, start.snapshot_id)))

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::HashSet;
 
-use iceberg::spec::TableMetadata;
 use itertools::Itertools;
+use lakepin_lake::TableMetadata;
 
 use crate::metadata::heads::has_moved_at;
 use crate::stored::history::{Reign, SnapshotLink};
@@ -25,7 +25,7 @@ impl Lineage<'_> {
 
     /// The links of the table's snapshots that the log lacks.
     pub fn unrecorded(&self) -> impl Iterator<Item = SnapshotLink> {
-        let links = self.table.snapshots().map(|snapshot| SnapshotLink::of(snapshot));
+        let links = self.table.snapshots().map(SnapshotLink::of);
         links.filter(|link| self.log.any_link(link.id).is_none())
     }
 

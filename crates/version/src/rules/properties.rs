@@ -203,7 +203,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
         (index.definitions.len(), note.definition, note.schema_id)
             == (1, Some(index.latest().id), None)
             && note.seal != Some(TagSeal::PLAIN)
-            && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
+            && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(&is_covered)
     };
     let own_seal = |seal: Option<TagSeal>| seal.filter(|it| *it != TagSeal::PLAIN);
     let is_needed = |name: &str, note: &TagNote| {

@@ -1,8 +1,7 @@
 //! The operator's consent to commits. Any commit can set off a defect of Iceberg's Java library before 1.10,
 //! and no table shows which engines will write or expire it. So lakepin makes none unless it is told to.
 
-use iceberg::spec::{Snapshot, TableMetadata};
-use lakepin_lake::{Risk, Table};
+use lakepin_lake::{Risk, Snapshot, Table, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::judged::Judged;
@@ -93,7 +92,8 @@ impl Statement {
     /// Whether this state of its `table` has a later snapshot of an old engine.
     pub(crate) fn is_contradicted_by(&self, table: &TableMetadata) -> bool {
         let is_later = self.since.followers(table);
-        table.snapshots().any(|it| is_of_old_engine(it) && is_later(it))
+        table.notable_snapshots().any(is_of_old_engine)
+            && table.snapshots().any(|it| is_of_old_engine(it) && is_later(it))
     }
 }
 
@@ -152,32 +152,6 @@ impl Withheld {
 /// Whether Iceberg's Java library has made it, and is not known to be 1.10 or later. Early releases name no
 /// version, and show only if their engine is Trino.
 pub fn is_of_old_engine(snapshot: &Snapshot) -> bool {
-    let summary = &snapshot.summary().additional_properties;
-    let release = summary.get("iceberg-version").and_then(|it| java_release_in(it));
-    release.map_or(summary.contains_key("trino_query_id"), |it| it < SAFE_ICEBERG)
-}
-
-/// Java writes `Apache Iceberg 1.10.0 (commit …)`. A build that lacks its number counts as the earliest.
-fn java_release_in(text: &str) -> Option<(u32, u32)> {
-    let release = text.strip_prefix("Apache Iceberg ")?.split_whitespace().next()?;
-    if ["unspecified", "unknown"].contains(&release) {
-        return Some((0, 0));
-    }
-    let mut numbers = release.split(['.', '-']).map(str::parse);
-    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn releases_are_compared_as_numbers() {
-        let is_old = |text| java_release_in(text).map(|it| it < SAFE_ICEBERG);
-        assert_eq!(is_old("Apache Iceberg 1.10.0 (commit 2114bf6)"), Some(false));
-        assert_eq!(is_old("Apache Iceberg 1.9.2 (commit 071d560)"), Some(true));
-        assert_eq!(is_old("Apache Iceberg 2.0.0-SNAPSHOT"), Some(false));
-        assert_eq!(is_old("Apache Iceberg unspecified (commit 7dbafb4)"), Some(true));
-        assert_eq!(is_old("Apache Iceberg Go 0.4.0"), None);
-    }
+    let summary = snapshot.summary();
+    summary.java_release.map_or(summary.is_by_trino, |it| it < SAFE_ICEBERG)
 }

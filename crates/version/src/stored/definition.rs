@@ -8,10 +8,10 @@ mod void;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Type};
+use iceberg::spec::{PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Table};
+use lakepin_lake::{Catalog, Snapshot, Table, TableMetadata};
 use lakepin_segment::text::Analyzer;
 use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use iceberg::spec::{NameMapping, Schema, TableMetadata};
+use iceberg::spec::{NameMapping, Schema};
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,6 +1,7 @@
 //! What the log keeps of a table's history, since expiry takes it from the table.
 
-use iceberg::spec::{Snapshot, SnapshotLog, TableMetadata};
+use iceberg::spec::SnapshotLog;
+use lakepin_lake::{Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::heads::first_commit_from;

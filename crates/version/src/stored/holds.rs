@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use iceberg::spec::TableMetadata;
 use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::snapshots::{needs_pin, next_on_main, order_of};

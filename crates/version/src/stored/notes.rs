@@ -7,9 +7,9 @@ mod merging;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use iceberg::spec::{Snapshot, TableMetadata};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
+use lakepin_lake::{Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::lag::SeenTable;
@@ -217,8 +217,7 @@ impl Notes {
         let (mut open, mut wrong) = (served.collect_vec(), Vec::new());
         for Takeover { definition, snapshot_ids, since } in later.iter().rev() {
             let (listed, follows) = (HashSet::<_>::from_iter(snapshot_ids), since.followers(table));
-            let may_follow =
-                |id| table.snapshot_by_id(id).map_or(*since != Since::NEVER, |it| follows(it));
+            let may_follow = |id| table.snapshot_by_id(id).map_or(*since != Since::NEVER, &follows);
             let claimed = open.extract_if(.., |(id, _)| listed.contains(id) || may_follow(*id));
             wrong.extend(claimed.filter(|(_, served)| served != definition));
         }

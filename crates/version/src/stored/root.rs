@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
+use iceberg::spec::{NameMapping, Schema, SchemaRef};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, all, from_bytes};
-use lakepin_lake::{FileSums, Table, Weight};
+use lakepin_lake::{FileSums, Snapshot, Table, Weight};
 use lakepin_pages::Signature;
 use lakepin_segment::{Columns, Segment};
 use serde::{Deserialize, Serialize};
@@ -239,7 +239,7 @@ impl Root {
         let definition = then.as_deref().unwrap_or(definition);
         Ok(Self {
             definition: definition.id,
-            snapshot: snapshot.map(|snapshot| SnapshotInfo::of(snapshot)),
+            snapshot: snapshot.map(SnapshotInfo::of),
             ancestors: std::iter::successors(snapshot_id, parent_of)
                 .skip(1)
                 .take(MAX_ANCESTORS)

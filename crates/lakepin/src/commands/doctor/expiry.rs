@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use iceberg::spec::TableMetadata;
 use indicatif::HumanDuration;
 use itertools::Itertools;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 use lakepin_version::{Index, Withheld, tags};
 
 use super::{Check, Finding};

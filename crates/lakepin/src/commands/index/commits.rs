@@ -112,7 +112,7 @@ pub async fn announce_mode(catalog: &Catalog, index: &Index) {
             announce(format_args!(
                 "lakepin commits tags to {name}, which protect queries from expiry"
             ));
-            let sign = match table.metadata.snapshots().any(|it| is_of_old_engine(it)) {
+            let sign = match table.metadata.notable_snapshots().any(is_of_old_engine) {
                 true => ", as one that wrote it did",
                 false => "",
             };

@@ -5,8 +5,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use iceberg::spec::{SnapshotRef, TableMetadata};
-use lakepin_lake::{Error as LakeError, Table};
+use lakepin_lake::{Error as LakeError, Snapshot, Table, TableMetadata};
 use lakepin_version::Index;
 
 /// Peers most often serve the newest version, or one shortly before it while that is mounted.
@@ -50,31 +49,29 @@ enum Sought {
 }
 
 /// A table of format 1 has no sequence numbers.
-fn order_of(snapshot: &SnapshotRef) -> (i64, i64) {
+fn order_of(snapshot: &Snapshot) -> (i64, i64) {
     (snapshot.sequence_number(), snapshot.timestamp_ms())
 }
 
-/// A snapshot and its retained ancestors.
-fn line<'a>(table: &'a TableMetadata, from: Option<&'a SnapshotRef>) -> Vec<&'a SnapshotRef> {
-    let parent = |snapshot: &&SnapshotRef| table.snapshot_by_id(snapshot.parent_snapshot_id()?);
-    // Corrupt metadata may hold a cycle.
-    std::iter::successors(from, parent).take(table.snapshots().len()).collect()
-}
+/// A snapshot and its retained ancestors. It is walked only as far as need be.
+trait Line<'a>: Iterator<Item = &'a Snapshot> + Clone {}
+
+impl<'a, I: Iterator<Item = &'a Snapshot> + Clone> Line<'a> for I {}
 
 /// Whether the commit from `before` to `after` may have been a rollback that expired its own target.
 fn may_hide_rollback(before: &TableMetadata, after: &TableMetadata) -> bool {
-    let has_expired = |it: &SnapshotRef| after.snapshot_by_id(it.snapshot_id()).is_none();
+    let has_expired = |it: &Snapshot| after.snapshot_by_id(it.snapshot_id()).is_none();
     before.snapshots().any(|it| has_expired(it) && Some(it) != before.current_snapshot())
 }
 
 impl Watched {
-    fn is_reached_by(&self, line: &[&SnapshotRef]) -> bool {
-        let ids = line.iter().flat_map(|it| [Some(it.snapshot_id()), it.parent_snapshot_id()]);
+    fn is_reached_by<'a>(&self, line: &impl Line<'a>) -> bool {
+        let ids = line.clone().flat_map(|it| [Some(it.snapshot_id()), it.parent_snapshot_id()]);
         ids.flatten().any(|id| id == self.id || Some(id) == self.sequel)
     }
 
-    fn is_bypassed_by(&self, line: &[&SnapshotRef]) -> bool {
-        line.iter().any(|snapshot| Some(order_of(snapshot)) < self.order)
+    fn is_bypassed_by<'a>(&self, line: &impl Line<'a>) -> bool {
+        self.order.is_some_and(|order| line.clone().any(|snapshot| order_of(snapshot) < order))
     }
 
     fn note_order(&mut self, table: &TableMetadata) {
@@ -88,18 +85,19 @@ impl Watched {
         }
     }
 
-    fn place_in(&self, index: &Index, main: &[&SnapshotRef]) -> Place {
-        let leads_to_it = |it: &&SnapshotRef| {
-            it.snapshot_id() == self.id || it.parent_snapshot_id() == Some(self.id)
-        };
+    fn place_in(&self, index: &Index) -> Place {
+        let head = index.table.metadata.current_snapshot_id();
+        let main = &index.table.metadata.line_from(head);
+        let leads_to_it =
+            |it: &Snapshot| it.snapshot_id() == self.id || it.parent_snapshot_id() == Some(self.id);
         match self.place {
-            _ if main.iter().any(leads_to_it) => Place::OnMain,
+            _ if main.clone().any(leads_to_it) => Place::OnMain,
             _ if self.is_reached_by(main) => Place::BehindCut,
             // A replace without rows leaves no head.
-            Place::BehindCut if main.is_empty() && self.sequel.is_none() => Place::BehindCut,
+            Place::BehindCut if head.is_none() && self.sequel.is_none() => Place::BehindCut,
             Place::Abandoned => Place::Abandoned,
             _ if self.is_bypassed_by(main) => Place::Abandoned,
-            _ if !main.is_empty() && index.has_left(self.id) => Place::Abandoned,
+            _ if head.is_some() && index.has_left(self.id) => Place::Abandoned,
             Place::Untraceable => Place::Untraceable,
             _ => Place::Untraced,
         }
@@ -121,10 +119,10 @@ impl Watched {
         loop {
             self.note_order(&state);
             let from = match sought {
-                Sought::Head => state.current_snapshot(),
-                Sought::Snapshot(id) | Sought::ParentOf(id) => state.snapshot_by_id(id),
+                Sought::Head => state.current_snapshot_id(),
+                Sought::Snapshot(id) | Sought::ParentOf(id) => Some(id),
             };
-            let line = line(&state, from);
+            let line = state.line_from(from);
             if self.is_reached_by(&line) {
                 return Ok(Place::BehindCut);
             }
@@ -174,10 +172,9 @@ impl Rollbacks {
         if !has_changed {
             return;
         }
-        let main = line(table, table.current_snapshot());
         for watched in &mut self.0 {
             watched.note_order(table);
-            watched.note_place(watched.place_in(index, &main), table);
+            watched.note_place(watched.place_in(index), table);
         }
     }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
+use iceberg::spec::MAIN_BRANCH;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Confines, Error as LakeError, TableName};
+use lakepin_lake::{Catalog, Confines, Error as LakeError, Snapshot, TableName};
 use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -220,15 +220,12 @@ impl CatalogReader {
             sequence_number,
         });
         let proof = indexed.and_then(|indexed| self.heads.lock().proof(indexed));
-        let parent =
-            |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
-        let name_of = |snapshot: &SnapshotRef| {
+        let name_of = |snapshot: &Snapshot| {
             let schema_id = snapshot.schema_id().unwrap_or(head.schema_id);
             let (id, at_ms) = (snapshot.snapshot_id(), snapshot.timestamp_ms());
             SnapshotName::new(id, snapshot.sequence_number(), schema_id, at_ms)
         };
-        let snapshots = std::iter::successors(metadata.current_snapshot(), parent);
-        let snapshots = snapshots.take(LISTED_SNAPSHOTS);
+        let snapshots = metadata.line_from(head.snapshot_id).take(LISTED_SNAPSHOTS);
         let is_covered = registration.latest().covers(metadata);
         let before_index = snapshots.clone().skip(1).filter(|it| !is_covered(it));
         let before_index = before_index.map(|it| it.snapshot_id()).collect();
@@ -240,12 +237,14 @@ impl CatalogReader {
             .filter_map(|(name, found)| Some((name, metadata.snapshot_by_id(found.snapshot_id)?)))
             .k_largest_by_key(LISTED_TAGS, |(name, snapshot)| (snapshot.timestamp_ms(), *name))
             .map(|(name, snapshot)| TagStatus { name: name.clone(), snapshot: name_of(snapshot) });
-        let commits = metadata.snapshots().map(|snapshot| snapshot.timestamp_ms());
         let ids_in = |place| self.rollbacks.lock().ids_in(&[place]);
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &registration.location)),
             metadata_file,
-            last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
+            last_commit_ms: metadata
+                .last_snapshot_ms()
+                .into_iter()
+                .fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
             folders_digest: registration.notes.folders_digest(),
             root: current.map(|entry| entry.root),

@@ -6,10 +6,9 @@
 //! 3. Any other tag is searched like its snapshot, unless that snapshot has had definitions that give one
 //!    query different answers, or a note without a definition says that another index may have served it.
 
-use iceberg::spec::Snapshot;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Table};
+use lakepin_lake::{Catalog, Snapshot, Table};
 
 use crate::error::Result;
 use crate::index::Index;

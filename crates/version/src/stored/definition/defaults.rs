@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::{Schema, Snapshot, TableMetadata};
+use iceberg::spec::Schema;
 use itertools::iproduct;
+use lakepin_lake::{Snapshot, TableMetadata};
 use lakepin_segment::Columns;
 use serde::{Deserialize, Serialize};
 

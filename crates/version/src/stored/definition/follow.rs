@@ -5,8 +5,9 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use iceberg::spec::{Schema, TableMetadata, Type};
+use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
+use lakepin_lake::TableMetadata;
 use lakepin_segment::filter::{check_indexable, column_type, elements_of, is_shape, shapes_of};
 use lakepin_segment::{Columns, TextColumn, VectorColumn};
 

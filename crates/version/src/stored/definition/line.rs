@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use iceberg::spec::{Schema, TableMetadata};
+use iceberg::spec::Schema;
 use itertools::Itertools;
+use lakepin_lake::TableMetadata;
 use serde::{Deserialize, Serialize};
 
 /// Stands for the schema's id in a line's first steps, and is below all others.

@@ -6,7 +6,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use iceberg::spec::{Schema, Snapshot, TableMetadata};
+use iceberg::spec::Schema;
+use lakepin_lake::{Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::since::Since;

@@ -6,8 +6,8 @@
 
 use std::borrow::Cow;
 
-use iceberg::spec::TableMetadata;
 use itertools::Itertools;
+use lakepin_lake::TableMetadata;
 use serde::{Deserialize, Serialize};
 
 use crate::stored::definition::Definition;

@@ -3,10 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use iceberg::spec::TableMetadata;
 use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, TableMetadata};
 
 use crate::metadata::snapshots::oldest_first;
 use crate::stored::definition::Definition;
@@ -154,7 +153,7 @@ impl Versions {
     /// The snapshots that `table` retains and that should have a version but lack one, oldest first.
     pub fn missing(&self, table: &Table, definition: &Definition) -> Vec<i64> {
         let is_covered = definition.covers(&table.metadata);
-        let is_due = |id| table.metadata.snapshot_by_id(id).is_some_and(|it| is_covered(it));
+        let is_due = |id| table.metadata.snapshot_by_id(id).is_some_and(&is_covered);
         oldest_first(table)
             .into_iter()
             .filter(|&id| is_due(id) && self.entry(id).is_none())

@@ -1,6 +1,6 @@
 //! Definitions, and which of them a version has.
 
-use iceberg::spec::TableMetadata;
+use lakepin_lake::TableMetadata;
 
 use super::*;
 
@@ -200,7 +200,8 @@ async fn a_commit_after_a_restore_gets_no_retired_definition() {
     std::thread::sleep(Duration::from_millis(2));
     scene.world.restore(backup);
     let (id, lake) = (scene.world.append(), scene.world.lake.lock());
-    assert_eq!(index.definition_at(lake.metadata.snapshot_by_id(id).unwrap()).id, altered);
+    let restored = TableMetadata::parse("restored", &lake.json, None).unwrap();
+    assert_eq!(index.definition_at(restored.snapshot_by_id(id).unwrap()).id, altered);
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,9 +213,9 @@ async fn a_column_stays_indexed_when_the_schemas_that_led_to_it_are_removed() {
     }
     let filters_without_old_schemas = || {
         let table = scene.load().0;
-        let mut json = serde_json::to_value(&*table.metadata).unwrap();
+        let mut json = serde_json::to_value(&scene.world.lake.lock().metadata).unwrap();
         json["schemas"] = serde_json::json!([table.metadata.current_schema()]);
-        let cleaned: TableMetadata = serde_json::from_value(json).unwrap();
+        let cleaned = TableMetadata::parse("cleaned", json.to_string().as_bytes(), None).unwrap();
         scene.definition().columns_in(&cleaned, cleaned.current_schema()).filters
     };
     assert_eq!(filters_without_old_schemas(), [6]);

@@ -1,9 +1,10 @@
 use std::collections::BTreeMap;
 
 use iceberg::spec::{
-    FormatVersion, ListType, NestedField, Operation, PrimitiveType, Snapshot, SortOrder, Summary,
-    TableMetadataBuilder, UnboundPartitionSpec,
+    FormatVersion, ListType, NestedField, PrimitiveType, SortOrder, TableMetadataBuilder,
+    UnboundPartitionSpec,
 };
+use lakepin_lake::Snapshot;
 use lakepin_segment::vector::Metric;
 
 use super::*;
@@ -13,6 +14,25 @@ const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 /// A list's element has the id of the list and this much more.
 const TO_ELEMENT: i32 = 3;
 
+/// A table as a writer has built it, and as it is read.
+#[derive(Clone)]
+struct Built(iceberg::spec::TableMetadata, TableMetadata);
+
+impl Built {
+    fn new(table: iceberg::spec::TableMetadata) -> Self {
+        let read = TableMetadata::parse("table", &serde_json::to_vec(&table).unwrap(), None);
+        Self(table, read.unwrap())
+    }
+}
+
+impl std::ops::Deref for Built {
+    type Target = TableMetadata;
+
+    fn deref(&self) -> &TableMetadata {
+        &self.1
+    }
+}
+
 fn schema_of(columns: &BTreeMap<i32, &str>) -> Schema {
     let vector = |(&id, name): (&i32, &&str)| {
         let element = NestedField::list_element(id + TO_ELEMENT, PrimitiveType::Float.into(), true);
@@ -21,11 +41,11 @@ fn schema_of(columns: &BTreeMap<i32, &str>) -> Schema {
     Schema::builder().with_fields(columns.iter().map(vector)).build().unwrap()
 }
 
-fn table_of(schema: Schema) -> TableMetadata {
+fn table_of(schema: Schema) -> Built {
     let (spec, order) = (UnboundPartitionSpec::default(), SortOrder::unsorted_order());
     let (location, format) = ("s3://lake/table".into(), FormatVersion::V2);
     let builder = TableMetadataBuilder::new(schema, spec, order, location, format, [].into());
-    builder.unwrap().build().unwrap().metadata
+    Built::new(builder.unwrap().build().unwrap().metadata)
 }
 
 fn definition_of(columns: &BTreeMap<i32, &str>) -> Definition {
@@ -43,17 +63,19 @@ fn definition_of(columns: &BTreeMap<i32, &str>) -> Definition {
 
 /// These tables have no snapshots, so time 0 is before all notes, and any other is after them.
 fn snapshot_at(timestamp_ms: i64) -> Snapshot {
-    let summary = Summary { operation: Operation::Append, additional_properties: [].into() };
-    let builder = Snapshot::builder().with_snapshot_id(1).with_sequence_number(0);
-    builder.with_timestamp_ms(timestamp_ms).with_manifest_list("").with_summary(summary).build()
+    let mut json = serde_json::to_value(table_of(schema_of(&OLD.into())).0).unwrap();
+    json["snapshots"] =
+        serde_json::json!([{"snapshot-id": 1, "timestamp-ms": timestamp_ms, "manifest-list": ""}]);
+    let table = TableMetadata::parse("table", json.to_string().as_bytes(), None).unwrap();
+    table.snapshot_by_id(1).unwrap().clone()
 }
 
 /// The table as an expiry leaves it that keeps a snapshot of the schema `kept`.
-fn expired(table: &TableMetadata, kept: &Schema) -> TableMetadata {
+fn expired(table: &Built, kept: &Schema) -> Built {
     let schemas = [kept, table.current_schema()].into_iter().unique_by(|it| it.schema_id());
-    let mut json = serde_json::to_value(table).unwrap();
+    let mut json = serde_json::to_value(&table.0).unwrap();
     json["schemas"] = serde_json::json!(schemas.collect_vec());
-    serde_json::from_value(json).unwrap()
+    Built::new(serde_json::from_value(json).unwrap())
 }
 
 /// Columns are dropped, added and renamed at random. A planner sees only some of those schemas, and
@@ -78,8 +100,8 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
                 (_, _, Some(name)) => columns.insert(table.last_column_id() + 1, name),
                 _ => continue,
             };
-            let builder = table.into_builder(None).add_current_schema(schema_of(&columns));
-            table = builder.unwrap().build().unwrap().metadata;
+            let builder = table.0.into_builder(None).add_current_schema(schema_of(&columns));
+            table = Built::new(builder.unwrap().build().unwrap().metadata);
             let now = definition.columns_in(&table, table.current_schema());
             for (old, new) in indexed.vectors.iter().cartesian_product(&now.vectors) {
                 assert!(old.field != new.field || old == new, "seed {seed}, step {step}: {new:?}");
@@ -105,9 +127,11 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
     }
 }
 
-fn with_columns(table: TableMetadata, columns: &[(i32, &str)]) -> TableMetadata {
+fn with_columns(table: Built, columns: &[(i32, &str)]) -> Built {
     let schema = schema_of(&columns.iter().copied().collect());
-    table.into_builder(None).add_current_schema(schema).unwrap().build().unwrap().metadata
+    Built::new(
+        table.0.into_builder(None).add_current_schema(schema).unwrap().build().unwrap().metadata,
+    )
 }
 
 fn indexed(definition: &Definition, table: &TableMetadata) -> Vec<i32> {
@@ -117,7 +141,7 @@ fn indexed(definition: &Definition, table: &TableMetadata) -> Vec<i32> {
 const OLD: [(i32, &str); 3] = [(1, "a"), (2, "b"), (3, "c")];
 
 /// A table of the `OLD` columns that gets each of the sets of `further` ones in turn.
-fn grown(further: &[&[(i32, &str)]]) -> TableMetadata {
+fn grown(further: &[&[(i32, &str)]]) -> Built {
     let grow = |table, more: &&[_]| with_columns(table, &[&OLD[..], more].concat());
     further.iter().fold(table_of(schema_of(&OLD.into())), grow)
 }
@@ -211,7 +235,7 @@ fn evolved(
     before: &[&[(i32, &str)]],
     declared: &[(i32, &str)],
     after: &[&[(i32, &str)]],
-) -> (Definition, TableMetadata) {
+) -> (Definition, Built) {
     let table = table_of(schema_of(&[(1, "a"), (2, "b"), (3, "c")].into()));
     let mut table = before.iter().fold(table, |table, columns| with_columns(table, columns));
     let mut definition = definition_of(&declared.iter().copied().collect());
