@@ -85,6 +85,11 @@ impl InwardTrail {
         cells
     }
 
+    /// The cells that it has yet to hand out, each after its floor.
+    pub fn cells(&self) -> &[(f64, CellId)] {
+        self.leads.all()
+    }
+
     /// About how many cells they would lead to at some greater `depth`.
     pub fn leads_at(&self, depth: f32, cut: f64) -> usize {
         let scored = self.depths.len() as f32 / (self.depths.len() + self.sifted_out) as f32;

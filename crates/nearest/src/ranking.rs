@@ -217,10 +217,10 @@ impl CellRanking {
     }
 
     /// The cells that are likely to be handed out next, in ascending order: for their places, as a sample or
-    /// as leads. Some more leads are `marked`, each after its floor.
+    /// as leads. The `marked` are further kinds of lead, each cell after its floor.
     pub fn foresee(
         &self,
-        marked: Vec<(f64, CellId)>,
+        marked: &[&[(f64, CellId)]],
         rule: &Rule,
         is_scanned: impl Fn(&CellId) -> bool,
     ) -> Vec<CellId> {
@@ -230,7 +230,7 @@ impl CellRanking {
         let plainest = behind.iter().k_smallest_by(rule.plainest_cells, |a, b| a.2.total_cmp(&b.2));
         let mut cells: HashSet<_> =
             next.iter().chain(drawn).chain(plainest).map(|it| it.1).collect();
-        for leads in [self.surrounding.all(), &self.floors, &marked] {
+        for leads in [self.surrounding.all(), &self.floors].iter().chain(marked) {
             let new = leads.iter().filter(|(_, cell)| !is_scanned(cell) && !cells.contains(cell));
             let best = new.k_smallest_by(FORESEEN_LEADS, |a, b| a.0.total_cmp(&b.0));
             cells.extend(best.map(|(_, cell)| *cell));

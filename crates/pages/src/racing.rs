@@ -1,6 +1,6 @@
 //! Sends the reads of a small wave several times at once.
 //!
-//! A store's delays vary from request to request. The first of four replies comes in little over half the
+//! A store's delays vary from request to request. The first of eight replies comes in about half the
 //! usual time, and a few more requests cost next to nothing. A large wave would gain little for much more.
 
 use std::ops::Range;
@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all, select_all};
 use tokio::time::timeout;
 
-const MOST_TRIES: u64 = 4;
+const MOST_TRIES: u64 = 8;
 /// All tries of a wave together take at most so many requests and bytes.
-const MOST_REQUESTS: u64 = 64;
+const MOST_REQUESTS: u64 = 128;
 const MOST_BYTES: u64 = 8 << 20;
 /// A try that is given up loses its connection, so the slower ones get this long to end.
 const GRACE: Duration = Duration::from_millis(500);
@@ -40,7 +40,7 @@ mod tests {
     #[test]
     fn only_waves_of_few_and_short_reads_are_sent_again() {
         let tries = |(reads, bytes)| tries_for(vec![0..bytes; reads].iter());
-        let waves = [(1, 4_000), (16, 4_000), (30, 4_000), (40, 4_000), (1, 4 << 20), (1, 8 << 20)];
-        assert_eq!(waves.map(tries), [4, 4, 2, 1, 2, 1]);
+        let waves = [(1, 4_000), (16, 4_000), (60, 4_000), (80, 4_000), (1, 4 << 20), (1, 8 << 20)];
+        assert_eq!(waves.map(tries), [8, 8, 2, 1, 2, 1]);
     }
 }

@@ -42,6 +42,9 @@ impl HeldSigns {
         missing: &mut Vec<Missing>,
     ) {
         let mut known = std::mem::take(&mut self.0);
+        if *room_bytes == 0 {
+            return;
+        }
         let answered = parts.filter_map(|(part, role)| match (part, role) {
             (Part::Segment(entry), role) if role != Role::HasCopy => Some((part, entry, role)),
             _ => None,

@@ -247,7 +247,9 @@ impl NodeShare {
         let earlier = asked.get(&id).copied();
         let again = Asked::again(earlier, calls, at.into_std(), was_cold);
         asked.insert(id, again);
-        if again.is_news(earlier) {
+        drop(taken);
+        // No plan would copy it at once, and one of thousands of parts takes tens of milliseconds.
+        if again.is_news(earlier) && !self.lacks_room_for(part) {
             self.replan.notify_one();
         }
     }
