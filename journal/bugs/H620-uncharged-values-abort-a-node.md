@@ -34,4 +34,4 @@ Trying each kind of request on all rows showed twins, which are fixed too:
 - A cancelled call's reply was still sent and allocated.
 - A reply of over 512 MiB was taken for a node's failure. It now gets 413.
 
-**Tests.** `tests/test_large_replies.py` counts 1.6 GB on eight nodes. `calls/wire.rs` and `cluster/tests/calls.rs` test that only what is paid for is held, and `admission/round_memory.rs` tests which refusals are final.
+**Tests.** `tests/test_large_replies.py` counts 1.6 GB on eight nodes. The abort needs replies that overlap: with the coordinator of 14 nodes paused until all were ready, it aborted before the fix, and answers 413 now. `calls/wire.rs` and `cluster/tests/calls.rs` test that only what is paid for is held, and `admission/round_memory.rs` tests which refusals are final.
