@@ -108,6 +108,8 @@ impl HeldParts {
         // When all nodes start, a copy that began again as a missed one would only take from the others.
         let (is_starting, cluster) = (self.starts_with_all(), &self.objects.peers.cluster);
         let is_joining = cluster.stage() == LifeStage::Joining;
+        let all_calls =
+            asked.values().chain(spare.values()).map(|it| it.calls_per_second(now)).sum();
         let roles = shares.filter_map(|stake| {
             let Stake {
                 part,
@@ -138,6 +140,7 @@ impl HeldParts {
                 true => Role::of_further_copy(rank, tense),
                 false => Role::of(standing, tense, asked.is_some(), 2 * held() > bytes),
             };
+            let role = role.map(|role| role.sharing(spare.get(&id), all_calls, now));
             let is_next = || route.iter().take(rank).all(|node| cluster.is_suspect(*node));
             let role = Role::of_receiver(role, tense, (is_receiver, takes_turns), is_next)?;
             let urgency = match replaces_lost {

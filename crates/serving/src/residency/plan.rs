@@ -1,7 +1,9 @@
 //! Shares out a node's disk and memory, the most needed first.
 
 use std::cmp::Reverse;
+use std::time::Instant;
 
+use super::Asked;
 use crate::placement::{LEAST_OWNERS, Standing};
 
 /// How much of the disk parts may fill. Queries stall if they come to need one that is missing.
@@ -13,6 +15,8 @@ const OTHERS_PERCENT: u64 = 96;
 const COLUMNS_PERCENT: u64 = 24;
 /// So many calls in a second may be chance, and displace no copy.
 const CHANCE_CALLS: u64 = 4;
+/// A part with this share of a node's calls is busy.
+const BUSY_SHARE: f64 = 0.25;
 
 /// What a node is to a part or a data file. An earlier role has the better claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,6 +77,17 @@ impl Role {
             (Tense::Current | Tense::New | Tense::Staying, Owner) => Some(Self::StandsBy),
             _ => has_copy.then_some(Self::HasCopy),
         }
+    }
+
+    /// The same for a part with these `spare` calls, on a node that takes `all_calls_per_second`. A former owner
+    /// keeps a copy that has much of its work, which would otherwise all go to an owner that may be as busy.
+    /// If it kept every copy in use, two nodes could each hold the room that the other waits for.
+    pub fn sharing(self, spare: Option<&Asked>, all_calls_per_second: f64, now: Instant) -> Self {
+        let is_busy = |calls: &Asked| {
+            calls.is_relied_on(now)
+                && calls.calls_per_second(now) > BUSY_SHARE * all_calls_per_second
+        };
+        if spare.is_some_and(is_busy) { self.min(Self::StandsBy) } else { self }
     }
 
     /// A node's `role`, but at least a second owner's if it `is_receiver` of a new part. If it `is_next`,

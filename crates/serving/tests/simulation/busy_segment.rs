@@ -63,12 +63,21 @@ fn nodes_are_replaced_doubled_and_halved_without_a_failure() {
 
 /// For each way to lose a zone for 30 s, what became of the queries that the other zones were sent.
 fn after_lost_zones(disk_shares: f64, bug: Option<Bug>) -> impl Iterator<Item = Record> {
+    with_seed_after_lost_zones(0, disk_shares, bug)
+}
+
+fn with_seed_after_lost_zones(
+    seed: u64,
+    disk_shares: f64,
+    bug: Option<Bug>,
+) -> impl Iterator<Item = Record> {
     let cases = iproduct!([3, 6], [Trouble::Dies, Trouble::Pauses], 0..ZONES);
     cases.map(move |(count, trouble, zone)| {
         let (nodes, time) =
             ((zone..count).step_by(ZONES).collect(), LOST_AT..LOST_AT + 30 * SECOND);
         let faults = vec![Fault { trouble, nodes, time }];
-        let record = crate::run(&Schedule { faults, bug, disk_shares, ..cluster(count, 0, 1.3) });
+        let record =
+            crate::run(&Schedule { faults, bug, disk_shares, ..cluster(count, seed, 1.3) });
         record.of_nodes(|node| node % ZONES != zone)
     })
 }
@@ -79,13 +88,16 @@ fn with_a_copy_in_each_zone_the_loss_of_an_owner_fails_no_query() {
     assert!(after_lost_zones(5.0, None).all(|record| record.failed() == 0));
 }
 
-/// H83. The lost owner is dropped after 4 s, and its replacement then copies its whole share.
+/// H83 and H850. The lost owner is dropped after 4 s, and its replacement then copies its whole share. It has to
+/// keep that after the owner has returned empty.
 #[test]
 fn with_two_copies_refusals_end_once_the_lost_owner_is_replaced() {
     let is_back = |record: Record| {
         record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 15 * SECOND)
     };
-    assert!(after_lost_zones(3.75, None).all(is_back));
+    for seed in 0..6 {
+        assert!(with_seed_after_lost_zones(seed, 3.75, None).all(is_back), "seed {seed}");
+    }
     assert!(!after_lost_zones(3.75, Some(Bug::NeverAnnounces)).all(is_back));
 }
 

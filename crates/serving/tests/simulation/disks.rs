@@ -149,6 +149,8 @@ impl World {
             Some(next) => vec![(next, Tense::Current), (&served, Tense::Leaving)],
             None => vec![(&served, Tense::Current)],
         };
+        let calls = it.disk.asked.values().chain(it.disk.spared.values());
+        let all_calls = calls.map(|asked| asked.calls_per_second(now)).sum();
         let mut wanted = Vec::new();
         for (layout, tense) in layouts {
             for &Stake { segment, standing, takes_turns } in
@@ -174,7 +176,8 @@ impl World {
                     false => tense,
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
-                let role = Role::of(standing, tense, asked.is_some(), has_copy);
+                let role = Role::of(standing, tense, asked.is_some(), has_copy)
+                    .map(|role| role.sharing(it.disk.spared.get(&segment), all_calls, now));
                 let is_next = || {
                     let mut before = layout.receivers(segment).take_while(|peer| *peer != id(node));
                     before.all(|peer| it.owed_since.contains_key(&index(peer)))
