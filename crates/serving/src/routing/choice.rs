@@ -217,8 +217,12 @@ impl<'a, R: Routes> Chooser<'a, R> {
     /// A node of the route that may have made a copy since it was last heard of.
     fn possible_holder(&mut self, item: u32) -> Option<NodeId> {
         let Self { view, limits, routes, .. } = *self;
+        let members = routes.placement().members();
+        let has_disk =
+            |node| members.index_of(node).is_some_and(|at| members.profile(at).size.disk_mib > 0);
         let may_hold =
             |node: &NodeId| match view.router.copies.lack(*node, routes.id(item), view.now) {
+                Some((Lack::Room, _)) if !has_disk(*node) => false,
                 Some((_, is_sure)) => !is_sure && !limits.declined.contains(node),
                 None => true,
             };
@@ -254,7 +258,12 @@ impl<'a, R: Routes> Chooser<'a, R> {
         let delays = |node| {
             let lack = router.copies.lack(node, routes.id(item), *now).map(|(lack, _)| lack);
             // Without room it would be cold for every later query too.
-            let handicap = if lack == Some(Lack::Room) { COLD / COLD_WORK } else { Duration::ZERO };
+            let handicap = match lack {
+                Some(Lack::Room) if placement.owners(part).contains(&node) => COLD / COLD_WORK,
+                // Only owners keep the headers, which any other node has to read first.
+                Some(Lack::Room) => COLD,
+                _ => Duration::ZERO,
+            };
             let queue = if is_serving { router.delay(node, *now) } else { Duration::ZERO };
             (node, handicap + queue, queue)
         };

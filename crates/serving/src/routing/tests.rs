@@ -326,6 +326,20 @@ fn the_first_node_with_room_on_its_disk_reads_the_store() {
     }
 }
 
+/// H628.
+#[test]
+fn without_room_anywhere_only_a_long_queue_moves_reads_from_the_owners_who_have_the_headers() {
+    for (owners_ms, reader) in [(100, 1), (400, 3)] {
+        let mut rig = Rig::new();
+        rig.show_queues([owners_ms, owners_ms, 0, 0]);
+        let none_has_room = |sent: &Sent| match sent {
+            (_, _, true) => Some(CallEnd::NoRoom(vec![0, 1])),
+            _ => all_cold(sent),
+        };
+        assert_eq!(rig.run(LIGHT, none_has_room).1, [reader]);
+    }
+}
+
 #[test]
 fn a_call_that_is_declined_after_its_hedge_was_declined_is_asked_again() {
     let (mut rig, routes) = (Rig::new(), fixed_routes());
