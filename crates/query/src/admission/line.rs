@@ -34,8 +34,8 @@ impl Line {
     pub fn arrive(&mut self, priority: Priority, waiter: Waiter) -> QueryId {
         self.next_id += 1;
         self.waiting.insert(self.next_id, waiter);
-        if let Err(Refused(id)) = self.gate.arrive(self.next_id, priority) {
-            self.waiting.remove(&id);
+        if let Err(Refused(ids)) = self.gate.arrive(self.next_id, priority) {
+            ids.iter().for_each(|id| drop(self.waiting.remove(id)));
         }
         self.admit_all();
         self.next_id

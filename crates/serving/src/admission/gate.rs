@@ -18,15 +18,17 @@ pub(super) const MOST_WAITING: usize = 2048;
 /// The light line refuses queries only once it has stood while so many windows' worth of them ended. Until then
 /// the cause may pass: a burst, a node that is cold, or long work of other lanes that has yet to make way.
 const BURST_WINDOWS: usize = 4;
+/// A client that sends too many keeps one part in this many of a short line.
+const SHEDDING_PARTS: usize = 4;
 /// No more queries share one place of a window, however cheap they are.
 const MOST_TO_A_PLACE: usize = 64;
 
 /// Names a query. A later query has a higher number.
 pub type QueryId = u64;
 
-/// This query has no place in line, since its client already has its share of a full one.
+/// These queries have no place in line, since their client already has its share of a full one.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Refused(pub QueryId);
+pub struct Refused(pub Vec<QueryId>);
 
 /// The admission of one node.
 pub struct Gate {
@@ -71,6 +73,8 @@ struct ClientQueue {
     /// The mean CPU time of its recent queries. It is the lane's until one has ended.
     cost: Duration,
     ended: u32,
+    /// How many more of its recent queries were refused than have ended with none of its own in line.
+    excess: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,23 +94,12 @@ impl Gate {
         }
     }
 
-    /// Puts a query in line. If that is full, it refuses this query, or else one that this takes the place of.
+    /// Puts a query in line. If that is full, it refuses this query, or else older ones of its client.
     pub fn arrive(&mut self, id: QueryId, priority: Priority) -> Result<(), Refused> {
-        let Priority { client, lane } = priority;
-        let line = &mut self.lines[lane as usize];
-        // One window's worth is enough to keep the cores full.
-        let longest = if line.is_stuck() { line.short_length() } else { MOST_WAITING };
-        let is_full = line.waiting >= longest && line.has_share_of(client, longest);
-        let oldest = line.clients.get(&client).and_then(|it| it.waiting.first().copied());
-        let displaced = oldest.filter(|_| is_full && line.serves_newest());
-        if is_full && displaced.is_none() {
-            return Err(Refused(id));
-        }
-        line.waiting += 1;
-        line.change(client, |share| _ = share.waiting.insert(id));
         self.queries.insert(id, priority);
-        displaced.inspect(|displaced| self.leave(*displaced, &Bill::default()));
-        displaced.map(Refused).map_or(Ok(()), Err)
+        let refused = self.lines[priority.lane as usize].join(id, priority.client);
+        refused.iter().for_each(|id| self.leave(*id, &Bill::default()));
+        if refused.is_empty() { Ok(()) } else { Err(Refused(refused)) }
     }
 
     /// The next query that may start. Call it until there is none, after each arrival and departure.
@@ -188,9 +181,25 @@ impl LaneQueue {
         }
     }
 
-    /// Some queries are then refused in any order, and in that of their arrival all others would be late.
-    fn serves_newest(&self) -> bool {
-        self.lane == Lane::Light && self.is_stuck()
+    /// Puts a query in line, and gives those that have to leave it.
+    ///
+    /// Once a client has overrun a light line that is stuck, that would always be full, and make both answers
+    /// and refusals late. So it keeps only its few newest queries there, for as long as it has an excess.
+    fn join(&mut self, id: QueryId, client: ClientId) -> Vec<QueryId> {
+        // One window's worth is enough to keep the cores full.
+        let (is_stuck, short) = (self.is_stuck(), self.short_length());
+        let longest = if is_stuck { short } else { MOST_WAITING };
+        let is_full = self.waiting >= longest && self.has_share_of(client, longest);
+        self.waiting += 1;
+        self.change(client, |share| _ = share.waiting.insert(id));
+        let share = self.clients.get_mut(&client).expect("it has a query in line");
+        if self.lane != Lane::Light || !(share.excess > 0 || is_full && is_stuck) {
+            return Vec::from_iter(is_full.then_some(id));
+        }
+        let surplus =
+            share.waiting.len().saturating_sub(short / SHEDDING_PARTS).max(is_full.into());
+        share.excess = short.min(share.excess + surplus);
+        share.waiting.iter().take(surplus).copied().collect()
     }
 
     fn short_length(&self) -> usize {
@@ -226,14 +235,12 @@ impl LaneQueue {
         if self.running >= self.lane.most_running() {
             return None;
         }
-        let next =
-            if self.serves_newest() { *self.clients[&client].waiting.last()? } else { oldest };
         (self.waiting, self.running) = (self.waiting - 1, self.running + 1);
         self.change(client, |share| {
-            share.waiting.remove(&next);
+            share.waiting.remove(&oldest);
             share.running += 1;
         });
-        Some(next)
+        Some(oldest)
     }
 
     /// A client that runs nothing, or less than half of what another does by cost, does not wait for those
@@ -260,6 +267,7 @@ impl LaneQueue {
             self.change(client, |share| {
                 (share.running, share.ended) = (share.running - 1, share.ended.saturating_add(1));
                 share.cost = bill.blended_as(share.ended, share.cost);
+                share.excess = share.excess.saturating_sub(share.waiting.is_empty().into());
             });
         }
         if self.clients.is_empty() {
@@ -287,6 +295,7 @@ impl LaneQueue {
             waiting: BTreeSet::new(),
             cost: self.window.cost(),
             ended: 0,
+            excess: 0,
         };
         let share = self.clients.entry(client).or_insert_with(new);
         turn(share).map(|turn| self.turns.remove(&turn));

@@ -48,7 +48,7 @@ fn run_with_seed(seed: u64, loads: &[Load], store: Duration) -> Vec<Seen> {
             if random.f64() < load.per_second / 20_000.0 {
                 let outcome = gate.arrive(queries.len() as u64, load.priority);
                 queries.push((index, now));
-                if let Some(Refused(id)) = outcome.err().filter(|_| now > warm) {
+                for id in outcome.err().filter(|_| now > warm).into_iter().flat_map(|it| it.0) {
                     let waited = now - queries[id as usize].1;
                     seen[index].refused += 1;
                     seen[index].slowest_refusal = seen[index].slowest_refusal.max(waited);
@@ -96,9 +96,8 @@ fn at_twice_the_peak_the_cores_stay_full_and_answers_stay_quick() {
     }
 }
 
-/// Known bug H370.
+/// H370.
 #[test]
-#[should_panic(expected = "a refusal was late")]
 fn in_a_lasting_overload_no_query_waits_long_for_its_refusal() {
     for cost_ms in [4.0, 40.0] {
         let seen = &run(&[load(1, Lane::Light, cost_ms, 8.0)], Duration::from_millis(120))[0];

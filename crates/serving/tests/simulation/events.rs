@@ -186,10 +186,13 @@ fn overload(schedule: &mut Schedule) {
 
 fn check_copies_of_overload(mut schedule: Schedule, record: &Record) {
     schedule.faults[0].nodes.clear();
-    let (further, seed) = (record.copies() - run(&schedule).copies(), schedule.seed);
+    let (calm, seed) = (run(&schedule), schedule.seed);
     // Each run ends at another point in the copy of its last commit.
-    let most = 0.5 / schedule.segments as f64;
-    assert!(further < most, "seed {seed}, {schedule}: {further} of the index was copied in vain");
+    let last = calm.copied.keys().next_back().expect("it has commits");
+    for (segment, bytes) in record.copied.range(..last) {
+        let needed = calm.copied.get(segment);
+        assert!(Some(bytes) <= needed, "seed {seed}, {schedule}: {segment} was copied in vain");
+    }
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub struct Record {
     /// The bytes of the first version, and of every segment that was committed.
     pub index_bytes: u64,
     copied_bytes: u64,
+    /// The same by segment.
+    pub copied: BTreeMap<u32, u64>,
     /// Those of them that peers sent.
     pub sent_bytes: u64,
     cold_bytes: u64,
@@ -73,6 +75,7 @@ impl Record {
         is_copy: bool,
     ) {
         *(if is_copy { &mut self.copied_bytes } else { &mut self.cold_bytes }) += bytes;
+        *self.copied.entry(segment).or_default() += if is_copy { bytes } else { 0 };
         self.readers.entry(segment).or_default().extend((!is_alone).then_some(node));
     }
 

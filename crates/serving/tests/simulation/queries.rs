@@ -116,7 +116,8 @@ impl World {
         let (number, it) = (self.sent, &mut self.nodes[node]);
         let admits_all = self.schedule.bug == Some(Bug::AdmitsAll);
         let refused = (!admits_all).then(|| it.gate.arrive(number, Priority::default()).err());
-        if refused == Some(Some(Refused(number))) {
+        let refused = refused.flatten().map_or(Vec::new(), |Refused(queries)| queries);
+        if refused == [number] {
             return self.record.note_query(self.now, Outcome::failure(node));
         }
         let query = Query {
@@ -136,7 +137,7 @@ impl World {
         if admits_all {
             return self.start_stage(number);
         }
-        refused.flatten().inspect(|Refused(displaced)| self.end_query(*displaced, false));
+        refused.into_iter().for_each(|displaced| self.end_query(displaced, false));
         self.admit(node);
         if self.queries.get(&number).is_some_and(|query| query.stage == 0) {
             self.after(DEADLINE / 2, node, NodeEvent::Check { query: number, stage: 0 });
