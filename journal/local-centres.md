@@ -56,7 +56,10 @@ A short sifting goes with the bearings. A long one waits until the last hit lies
 |---|---|---|---|---|
 | 1.5M rows | 4,543, the same | 14,167 to 14,122 | 239 to 238 | 2.34, the same |
 | 6M | 13,312, the same | 38,936 to 38,895 | 374, the same | 2.40 to 2.39 |
-| 24M | 37,868, the same | 101,681 to 102,521 | 581 to 582 | 2.45, the same |
+| 36M | 43,161, the same | 129,973 to 133,371 | 640 to 639 | 2.38, the same |
+| 50M rows of 64 dimensions | 69,135, the same | 199,131 to 222,847 | 1,489 to 1,490 | 2.77 to 2.79 |
+
+The further marks at 64 dimensions are probably the short sifting, which grows in proportion to the rows until it has to wait. Nothing above 100M rows was run.
 
 **Episodes that wander away from their start pay too,** with or without glimpses. Their first frames truly lean inwards, and nothing tells those from glimpses. On `no-views`, a search among other stations reads about twice the marks and takes up to one more round.
 That grows in proportion to the rows: by arithmetic about 0.05 ms for each centre and million rows, where the closer look takes 3. The two tables of real frames have no marks beyond chance.
@@ -74,3 +77,22 @@ Four limits on work in `crates/corpus/tests/small.rs` rose for this, all on such
 
 All 145 cases ran on seed 9412 with 500,000 rows, 20 queries a kind, and the rankers `directory` and `cheapest`. An earlier version ran on seed 9411. The mean of the 8,758 figures was 0.999 each time.
 Five were under 0.97, none on a table of stations. With 60 to 200 queries those had 0.978 to 0.994, the same as before the change.
+
+## Why the recall of new vectors falls with size
+
+These are 1,000 queries of `mix: vector-new` on `reference:64`, with seed 9414 and the ranker `directory`. Their error is about 0.002.
+
+| Rule | 6M rows | 25M | 100M | Entries and cells at 100M |
+|---|---|---|---|---|
+| The usual one | 0.997 | 0.991 | 0.984 | 227,000 and 2,480 |
+| A tenth of the allowed loss in cells | | | 0.990 | 287,000 and 4,680 |
+| Half of the late hits and cells that end a stripe's list | | | 0.988 | 368,000 and 2,540 |
+| A tenth of those | | | 0.989 | 695,000 and 2,600 |
+| A tenth of both | 0.998 | 0.994 | 0.994 | 808,000 and 5,000 |
+| All groups, and 16,384 cells | 0.999 | 0.997 | 0.995 | 1,048,000 and 16,830 |
+
+At 100M rows the loss has three about equal parts: groups that were not opened, listed cells that were not scanned, and a rest that reading more does not mend.
+In a trace at 50M rows, 9 of 16 missed rows lay in the first 200 cells, so that rest is probably lost to the rows' codes. Ten times the marks changed nothing there.
+
+Neither rule loses more than it allows. A small table does better only because its least list and first scan are a large part of it, and at 6M rows a search reads 70% of the entries where at 100M it reads 22%.
+So the fall should level off within the allowances, but no larger table was run. Nothing was changed. The cheapest remedy is the list's: half of `late_hits` and `late_cells` gained 0.004 for 4% more CPU time.

@@ -30,6 +30,11 @@ A trace showed that the missed rows' marks were not in it, or lay far behind wha
 
 **Its twin.** Under `dot` the inward marks were not read at all, as if a row could gain nothing by leaning. But rows of length 1 rank as they do under `cosine`. `blurs:128:dot:unit` went from 0.969 to 0.999.
 
-**Cost.** Mounting a stripe takes about 30 ns more for each row, on as many threads as shards are read side by side. The reference mix reads the same.
+| The tester's tables, on a real node | Lowest kind before | After |
+|---|---|---|
+| 1.2M rows of 128 dimensions | 0.887 | 0.997 |
+| Drifting light and twice as much blur | 0.903 | 0.994 |
+
+**Cost.** Mounting a stripe takes about 30 ns more for each row, on as many threads as shards are read side by side. The reference mix reads the same entries and cells.
 
 **Tests.** `blurred_frames_among_kinds_of_scene` in `crates/corpus/tests/small.rs`, which had 0.894 before, and `test_blurred_frames_of_other_scenes` in `tests/test_two_kinds_of_scene.py`, which had 0.87 to 0.90.
