@@ -23,6 +23,7 @@ An entry whose code has been deleted says so under its title.
 | [marks-at-scale](marks-at-scale.md) | Who paid for the marks at a billion rows, batched probes, and the copies of a stripe | Current |
 | [joined-marks-and-reads](joined-marks-and-reads.md) | A level's marks side by side in memory, and neighbouring blocks in one read | Current |
 | [lists-and-probes-at-a-billion](lists-and-probes-at-a-billion.md) | Labels for `<>`, one forecast for all stripes, the deep probe, and why the stages were not halved | Current |
+| [what-is-left-at-a-billion](what-is-left-at-a-billion.md) | The page cache before a wave, scans that resume, sets by level, and a profile of real machines | Current |
 | [prompts-on-long-vectors](prompts-on-long-vectors.md) | The recall of prompts at 768 dimensions, by the table's size | Current |
 | [recall-at-768-dimensions](recall-at-768-dimensions.md) | Each kind's recall at 36M and 360M rows, on real machines | Current figures |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
