@@ -159,7 +159,8 @@ An entry whose code has been deleted says so under its title.
 | [call-cost](call-cost.md) | The CPU time of a call | Current |
 | [cold-code](cold-code.md) | How the program is linked, since most of a query's code runs on cold caches | Current |
 | [narrow-pieces](narrow-pieces.md) | How narrow columns lie on the cache's disk, and when a full one takes a page | Current |
-| [what-ingest-costs-a-node](what-ingest-costs-a-node.md) | Why a query costs more under ingest, the packing of narrow columns, segments that commits move, and exports | Current |
+| [what-ingest-costs-a-node](what-ingest-costs-a-node.md) | Why a query costs more under ingest, the packing of narrow columns, segments that commits move, and exports | Current, except that [symbols](narrow-pieces.md#symbols-in-place-of-both-compressors) have replaced LZ4 and zstd |
+| [main-job-in-a-fleets-order](main-job-in-a-fleets-order.md) | What the slowest queries waited for under interleaved ingest, and where the CPU time goes | Current |
 | [cpu-a-query](cpu-a-query.md) | Where a query's CPU time goes, once no pass is left | Current |
 | [overload](overload.md) | Lanes and fair shares | Current, but [admission-on-many-nodes](admission-on-many-nodes.md) replaces its signal of overload |
 | [admission-on-many-nodes](admission-on-many-nodes.md) | Admission when every query visits every node | Current |
