@@ -82,7 +82,6 @@ In the return that failed 30%, index and rows together took 18 of the store's 25
 
 ## What is left
 
-- A slow node still coordinates its share of the queries, and refuses some of them.
 - Routing shrank by only 70 lines, and sides and questions added more than that. The two-copy placement, `unsteadiness` and replica groups remain.
 - A node's copies have a pace for each urgency, and missed ones have none.
 - A home's size follows from the index's bytes alone, and not from its columns' measured size.

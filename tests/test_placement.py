@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
-from harness import FRAME_INDEX, Service, eventually, frames
+from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from test_metrics import metrics
 
 DIMENSIONS = 64
@@ -170,6 +170,19 @@ def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, t
         read = metrics(service, 2)
         assert read[FROM_PEERS] > 0.5 * table.served_bytes
         assert read[FROM_STORE] < 0.4 * table.served_bytes
+
+
+def test_a_new_node_takes_its_narrow_columns_from_its_peers(lake, table):
+    def read_of_data_files():
+        return lake.store_stats(client="newcomer", key="parquet$")["bytes_read"]
+
+    with Zoned(lake, indexers=0) as service:
+        await_copies(service, range(3))
+        service.wipe(2)
+        service.start_node(2, AWS_ACCESS_KEY_ID="newcomer")
+        await_copies(service, [2])
+        with known_bug("H371", "bytes of data files"):
+            assert not (read := read_of_data_files()), f"it read {read} bytes of data files"
 
 
 def test_a_node_that_is_stopped_answers_until_the_others_have_its_share(lake, table):

@@ -16,7 +16,16 @@ Nodes logged that their access to the store failed, and that they could not warm
 A model traced it on 100 nodes to stray calls and waits that started replicas, to hedges on cold nodes, and to homes without room. The rules of [one copy in each zone](../one-copy-a-zone.md) end those.
 A sudden start now recovers within 10 s. While their shared cores have a quarter to spare, the nodes bear the loss of a tenth. **Once the cores are full, they still collapse.**
 
-They then decline about 30 calls a query, while reads of the index hardly rise. So those are probably calls for rows, which was not shown. If no owner has a file's page map yet, `Chooser::possible_holder` tries every node of the route before it insists on an owner, and does so again a second later.
-The next step is to count declines by their kind, and to try no stand-in while an owner lives. Treating a node that is only behind on a version as a holder did not help.
+They then declined about 30 calls a query.
 
-**Tests.** `a_node_that_has_declined_is_called_again_only_when_it_has_told_of_its_copy` and `calls_that_a_node_answers_keep_its_replica_and_start_none`. The open part has none.
+## The declined calls, and what is left
+
+A log of every call showed that 11,549 of 12,829 declines were scans, and not calls for rows. About 45 nodes outside the home made nearly all of them. They had owned parts while the cluster started, and routes still listed them as warm. So each lost owner was replaced by one of those.
+Now a node that the home has left behind is not tried beside a holder, unless some node is joining. At 90 queries a second, the declines after the kill fell from about 600 a second to 32, and the p99 from 840 ms to 510. Dropping only the nodes that had been joining gained nothing.
+Trying no former owner at all beside a holder lost queries in the simulation, where former owners share a busy segment.
+
+**The collapse remains.** At 150 queries a second, 14% failed after the kill, from when the home changed. They declined 2,100 calls a second then, which was not traced. At 300, before that fix, 88% failed without any kill.
+Nearly all died at their deadline, and almost none was refused. Each of 100 coordinators had 3 queries a second and a window of about 17, which is their whole deadline's worth. So a node that is called has to refuse, or the coordinators have to share one limit.
+
+**Tests.** `a_node_that_has_declined_is_called_again_only_when_it_has_told_of_its_copy`, `calls_that_a_node_answers_keep_its_replica_and_start_none` and `no_node_that_the_home_has_left_behind_is_called_beside_an_owner`.
+`most_answers_of_an_overload_are_in_time_also_with_a_hundred_coordinators` is expected to fail.

@@ -26,3 +26,11 @@ A model showed this on one machine, and refuted the deputies as a cause. The fix
 It has not run on a billion rows. With two copies, a slow last owner still limits the cluster.
 
 **Tests.** `lost_zone.rs` in the simulation, whose schedules collapse on the old policies. `however_slow_the_last_owner_is_no_other_node_is_called` in the router's tests, and `test_each_zone_holds_a_copy_so_nothing_is_copied_or_read_cold_when_two_are_lost`.
+
+## No query fails now, and the p99 is still missed
+
+[A log of every call](../slow-hosts.md) showed that coordinators kept forgetting a slow host, that such a host still coordinated, and that a long scan called all zones. With those fixed, no query failed in three runs, and the p99 was 315 to 572 ms.
+
+**Cost.** A light query's long stage runs on a third of the nodes, so it takes longer on an idle cluster. `/readyz` fails on a node whose host keeps taking its cores.
+
+**Tests.** `test_a_light_query_keeps_to_one_zone_also_in_a_long_stage`, `test_a_node_whose_host_keeps_stopping_it_is_not_ready_until_that_ends`, and those in `routing/waits.rs`. `with_two_copies_no_query_fails_either` is expected to fail. No test shows the missed p99, which the simulation meets.

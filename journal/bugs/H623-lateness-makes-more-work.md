@@ -23,9 +23,10 @@ Its twin was the stage `addresses`. When that was late, a query forgot every seg
 
 **Fix.** It splits a call only after a failure that one item may have caused, or if the node tells of a stalled read of the store.
 
-**This half is still open.** In one run of the tester's script on a busy machine, the median query made 5 calls, but the worst made 521. Only 297 answers were whole and 1,336 partial, against 1,328 whole ones without `allow_partial`.
-That was not traced. By reading, a deadline of 400 ms lets `Inquiry::newly_stalled` take a read of some 40 ms for a stall, and a partial stage also gives up after half of the time.
+The worst query still made 521 calls. A call whose time had run out on its node counted as one with bad data, and so was split. It no longer is. Nor does a read of under 200 ms count as a stall, which by itself changed nothing in the tester's script. The worst query now made 9 calls, in one run on a debug build.
+
+**Few answers are whole, which is still open.** In that run 344 were whole and 1,050 partial, against 1,564 whole ones without `allow_partial`. By reading, a partial search keeps half of a deadline of 400 ms for its rows, and admission takes a partial answer for a success. No test shows it.
 
 **Cost.** A segment that is only slow to compute is skipped together with the others of its call.
 
-**Test.** `a_partial_round_splits_no_call_that_is_only_late_or_refused` in `crates/serving/src/routing/tests.rs`.
+**Tests.** `a_partial_round_splits_no_call_that_is_only_late_or_refused` in `crates/serving/src/routing/tests.rs`, `a_call_whose_time_ran_out_on_its_node_is_not_repeated` and `an_ordinary_read_is_no_stall_however_short_the_stage_is`.

@@ -17,6 +17,8 @@ use crate::protocol::{Call, StoreWait};
 const BLAMED_SHARE: u32 = 4;
 /// A read that the store has not begun to answer by now has stalled. It is sent anew a little later.
 const STALLED_READ: Duration = Duration::from_secs(1);
+/// A healthy store takes up to this long, so no shorter read has stalled, however short the deadline is.
+const ORDINARY_READ: Duration = Duration::from_millis(200);
 
 /// Asks the nodes that a stage is waiting for whether they are waiting for the store.
 pub struct Inquiry<'a> {
@@ -70,7 +72,7 @@ impl<'a> Inquiry<'a> {
 }
 
 fn has_stalled_read(wait: &StoreWait, half_of_stage: Duration) -> bool {
-    wait.oldest_read >= half_of_stage.min(STALLED_READ)
+    wait.oldest_read >= half_of_stage.clamp(ORDINARY_READ, STALLED_READ)
 }
 
 /// Whether all of the `nodes` have stalled on a stage of `session` that `began` then. One has if it does
@@ -110,4 +112,18 @@ pub fn late(
         }
         None => format!("{waited} the store or for a core"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// H623.
+    #[test]
+    fn an_ordinary_read_is_no_stall_however_short_the_stage_is() {
+        let ms = Duration::from_millis;
+        let wait = |read_ms| StoreWait { oldest_read: ms(read_ms), idle: ms(read_ms) };
+        assert!(!has_stalled_read(&wait(120), ms(45)));
+        assert!(has_stalled_read(&wait(300), ms(45)));
+    }
 }

@@ -236,7 +236,20 @@ fn verdict<T>(reply: &Result<T>) -> CallEnd {
         })) => CallEnd::Unable,
         Err(Failure::NotWarm) => CallEnd::BadRequest,
         Err(Failure::Corrupt(_)) => CallEnd::Unable,
-        Err(failure) if failure.is_skippable() => CallEnd::BadData,
+        // No item is to blame for a call whose time ran out, so it is not split.
+        Err(failure) if failure.is_skippable() && !failure.is_late() => CallEnd::BadData,
         Err(_) => CallEnd::BadRequest,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// H623.
+    #[test]
+    fn a_call_whose_time_ran_out_on_its_node_is_not_repeated() {
+        let late = Failure::from(lakepin_blocks::Error::Late);
+        assert_eq!(verdict::<()>(&Err(late)), CallEnd::BadRequest);
     }
 }

@@ -55,6 +55,8 @@ pub struct Placement {
     before_loss: Option<Box<Self>>,
     /// Each side's chance of a turn is in proportion to this.
     side_weights: [f64; MOST_OWNERS],
+    /// Whether some member has yet to copy its share.
+    has_joining: bool,
 }
 
 /// What a node on a part's route is to that part.
@@ -195,6 +197,7 @@ impl Placement {
             on_seats,
             before_loss,
             side_weights,
+            has_joining: !joining.is_empty(),
             spread,
         }
     }
@@ -252,7 +255,12 @@ impl Placement {
     /// Whether some parts have one copy although no node is yet to make its own.
     pub(crate) fn is_short_of_room(&self) -> bool {
         self.before_loss.as_deref().unwrap_or(self).spread.room() != Room::Ample
-            && self.members().count(LifeStage::Joining) == 0
+            && !self.has_joining
+    }
+
+    /// Whether `node` is no longer in the home, and so may have dropped its parts: no heir is yet to copy them.
+    pub(crate) fn has_left_behind(&self, node: NodeId) -> bool {
+        !self.has_joining && self.spread.has_seat(node)
     }
 
     /// The order of the sides for a round with this random `seed`.

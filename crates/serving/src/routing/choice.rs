@@ -196,7 +196,8 @@ impl<'a, R: Routes> Chooser<'a, R> {
             if left == 0 || to_beat.is_some_and(|it| it <= margin) {
                 break;
             }
-            if !self.is_free(node) || best == Some(node) {
+            let is_left_behind = || !seat.is_owner && placement.has_left_behind(node);
+            if !self.is_free(node) || best.is_some_and(|it| it == node || is_left_behind()) {
                 continue;
             }
             if !view.router.copies.holds(seat, id) {

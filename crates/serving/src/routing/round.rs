@@ -52,7 +52,7 @@ pub enum CallEnd {
     Full,
     /// Some item's data is at fault, so any node would fail.
     BadData,
-    /// The request is at fault.
+    /// The request is at fault, or its time is up.
     BadRequest,
 }
 

@@ -274,6 +274,18 @@ fn a_node_that_owned_parts_only_while_it_was_joining_is_never_called() {
     assert!(called.iter().all(|port| home.contains(&node(*port))), "{called:?}");
 }
 
+/// H373.
+#[test]
+fn no_node_that_the_home_has_left_behind_is_called_beside_an_owner() {
+    let placement =
+        in_zones(0..100, LifeStage::Serving, Some(&in_zones(0..40, LifeStage::Serving, None)));
+    let (home, mut rig) = (placement.home(), Rig::new());
+    rig.router.note_absence(home[0], rig.now);
+    home.iter().for_each(|node| rig.router.note_delay(*node, Duration::from_millis(200), rig.now));
+    let called = first_called(&mut rig, &placement, 250, LIGHT);
+    assert!(called.iter().all(|port| home.contains(&node(*port))), "{called:?}");
+}
+
 /// H623.
 #[test]
 fn a_partial_round_splits_no_call_that_is_only_late_or_refused() {

@@ -69,3 +69,11 @@ fn with_two_copies_the_service_does_not_collapse() {
         assert_eq!(record.violations(), [""; 0], "{schedule}");
     });
 }
+
+/// Known bug H454.
+#[test]
+#[should_panic(expected = "queries failed")]
+fn with_two_copies_no_query_fails_either() {
+    let record = run(&cluster((Workload::Segments, 0.6), 3.0, 0)).of_nodes(|node| node % 3 > 0);
+    assert!(record.failed() == 0, "queries failed");
+}

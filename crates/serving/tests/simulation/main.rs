@@ -98,6 +98,15 @@ fn at_twice_the_peak_most_of_the_peak_is_answered() {
     });
 }
 
+/// Known bug H373. Each coordinator has too few queries to narrow its window in time.
+#[test]
+#[should_panic(expected = "answers were late")]
+fn most_answers_of_an_overload_are_in_time_also_with_a_hundred_coordinators() {
+    let record = run(&Schedule::with_faults(100, &[(Trouble::Crowded, 0..100)]));
+    let (timely, answered) = (record.timely_in(3..8, 400), record.answered_in(3..8));
+    assert!(2 * timely > answered, "answers were late: {timely} of {answered} in time");
+}
+
 /// H70. The disks have room for a third copy of everything, but only the 7% of the segments whose owners
 /// both keep stalling are worth one.
 #[test]
