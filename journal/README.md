@@ -165,7 +165,7 @@ An entry whose code has been deleted says so under its title.
 | [cpu-a-query](cpu-a-query.md) | Where a query's CPU time goes, once no pass is left | Current |
 | [overload](overload.md) | Lanes and fair shares | Current, but [admission-on-many-nodes](admission-on-many-nodes.md) replaces its signal of overload |
 | [admission-on-many-nodes](admission-on-many-nodes.md) | Admission when every query visits every node | Current |
-| [steering-by-work](steering-by-work.md) | Admission by work, and the trials of short lines and of the slowest node | Current |
+| [steering-by-work](steering-by-work.md) | Admission by work, short lines, and the trial of the slowest node | Current |
 | [node-cache](node-cache.md) | A node's memory and disk caches | Current, but [disk-waves](disk-waves.md) replaces its blocking reads |
 | [disk-waves](disk-waves.md) | The disk cache on a slow or full disk | Current |
 | [allocator](allocator.md) | The choice of memory allocator | Current |

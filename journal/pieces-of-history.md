@@ -40,8 +40,9 @@ Sixteen nodes on three cores follow a commit every 2 s on a SQL catalog. Each li
 | 0.6.0, by its tester | 86,400 | 5,784 | | | 676 |
 | With pieces | 100 | 275 | 12 | 38 | 86 |
 | With pieces | 86,400 | 1,258 | 62 | 156 | 120 |
+| The same without the walk, on a less optimised build | 86,400 | 695 | 26 | 120 | 108 |
 
-Two fifths of that last figure was one walk through all of `main`, for a snapshot that a peer had named and the node had not yet read. It is now skipped.
+Two fifths of the 1,258 ms were one walk through all of `main`, for a snapshot that a peer had named and the node had not yet read. It is now skipped.
 
 ## What is left
 

@@ -1,4 +1,4 @@
-# Steering admission by work, and two designs that are not in
+# Steering admission by work, short lines, and a design that is not in
 
 ## The problem
 
@@ -17,7 +17,7 @@ The test now runs all 24, allows four such misses, and holds its other bounds on
 
 ## Short lines
 
-`experiments/short-lines.patch` serves the light line in order of arrival. A client that overruns a stuck line keeps only its newest quarter of a short one, until as many of its queries have ended with none waiting as were refused. A modest client keeps its long line.
+The light line is served in order of arrival. A client that overruns a stuck line keeps only its newest quarter of a short one, until as many of its queries have ended with none waiting as were refused. A modest client keeps its long line.
 
 | At 2.5 times the usual load | 4 nodes | 12 nodes | 40 nodes |
 |---|---|---|---|
@@ -28,19 +28,34 @@ The test now runs all 24, allows four such misses, and holds its other bounds on
 
 The late refusals that remain are from the first seconds, while the line must stand before it refuses anything. Forgetting a client's excess four times as soon lost most of the gain, since its line then kept growing back.
 
-**Why it is not in.** Any change of admission gives a schedule another random stream, and two fault tests then failed. Both miss about as often without it.
+### On real nodes
 
-| Test | Misses without short lines | With them |
+Two nodes of one core serve 700,000 rows while 4,000 arrive each second, on a busy machine. They get 1,240 queries a second for 18 s, by `bench/events.py --event overloaded --peak 620`.
+The search for the peak gave 362. But at 724 the same nodes answered 596 to 679 a second in time, so 620 was taken as the peak.
+
+| Build | Answers a second within 400 ms | Median and p99 of a refusal, ms |
 |---|---|---|
-| `small_disks_keep_the_only_copy_of_a_segment`, seed 6147 | 12 of 100 streams | 11 |
-| `with_two_copies_refusals_end_once_the_lost_owner_is_replaced` | 6 of 8 seeds | 7 |
+| Before, one run | 303 | 241, 1,649 |
+| Short lines, three runs | 597, 728 and 592 | 33, 312; 33, 372; 32, 504 |
 
-In the second, a fifth of the queries are refused again from 3 s after the lost zone has returned, until the run ends. So only one node seems to answer for the busy segment then, which was not traced. Cure those two, and apply the patch.
+At 724 a second, which is barely an overload, the old line answered 679 in time and refused 436 queries. Short lines answered 596 to 629 and refused 1,365 to 1,792.
+
+### Three tests that passed by chance
+
+Any change of admission gives a schedule another random stream, and three fault tests then failed.
+
+| Test | What it showed | What was done |
+|---|---|---|
+| `with_two_copies_refusals_end_once_the_lost_owner_is_replaced` | A real bug, [H850](bugs/H850-a-former-owner-drops-a-busy-copy.md) | That is fixed, and the test has six seeds |
+| `small_disks_keep_the_only_copy_of_a_segment`, seed 6147 | The share that fails in the worst 3 s is 0.1 to 0.7 by the stream, against a bound of 0.5. With the fix that the test was named for taken out, its own stream passed at 0.35 | A new test holds all other bounds on 100 streams, and the mean share under 0.4. It is 0.36. The bound for each stream remains an expected failure of H74 |
+| `an_overload_copies_nothing_and_its_refusals_end_within_5_s` | It compared the bytes that two runs had copied, which differ by -1.4 to 0.7 segments with where each ends, against a bound of 0.5 | It compares each segment but the last commit's, and allows no byte more |
+
+In seed 6147, the node whose disk has shrunk goes idle while another is full. The model's disk shrinks without telling the plan, which a real one does not.
 
 ## The slowest node
 
 The longest call's wait [failed before](admission-on-many-nodes.md), since a query on many nodes nearly always meets a stall. So in `experiments/standing-queue.patch` each node tells in its replies how long a queue has stood on it for 300 ms.
-A query's queue is then at least an eighth of the longest of those. Stalls did not trigger it. It needs the patch above.
+A query's queue is then at least an eighth of the longest of those. Stalls did not trigger it.
 
 Six of 32 nodes are ten times slower, so that some parts have no quick holder, at 800 queries a second:
 
