@@ -509,6 +509,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H452](H452-one-freak-cell-costs-seconds.md): One freak cell sent a query through a billion rows
 - [H453](H453-growth-moves-a-tenth-of-the-index.md): Growth moves a tenth of the index at once
 - [H454](H454-a-lost-zone-at-a-billion-rows.md): A lost zone collapses the service at a billion rows (**open**)
+- [H792](H792-shared-trouble-makes-all-nodes-unready.md): Trouble that all nodes share made them all unready
 - [H456](H456-short-vectors-on-billions-of-rows.md): On billions of short vectors, some queries go through the whole table
 - [H540](H540-a-change-of-members-moves-more-of-a-grown-table.md): A change of members moves more of a table that has grown (**open**)
 - [B8](B8-dead-planner-and-unready-nodes.md): All nodes were unready after an outage of the store, and a wanted version waited for a dead planner

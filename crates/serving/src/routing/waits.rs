@@ -28,6 +28,8 @@ pub struct Waits {
     of_callees: FadingMean,
     /// The usual wait, by this node's callers. Its own callees tell it nothing once it gets no queries.
     usual: FadingMean,
+    /// Its own mean on the way that the usual one takes, through a slow caller's mean and then this node's.
+    echo: [FadingMean; 2],
     kept_up_at: Instant,
 }
 
@@ -35,14 +37,18 @@ impl Waits {
     /// Those of a node that has had no call.
     pub fn new(now: Instant) -> Self {
         let none = FadingMean::new(now);
-        Self { own: none, of_callees: none, usual: none, kept_up_at: now }
+        Self { own: none, of_callees: none, usual: none, echo: [none; 2], kept_up_at: now }
     }
 
     /// Takes in that a call has `waited` here, whose caller told of this `usual` wait.
     pub fn note_call(&mut self, waited: Duration, usual: Duration, now: Instant) {
         self.own.add(waited.min(LONGEST).as_secs_f64(), now, WAIT_MEMORY);
         add_recent(&mut self.usual, usual, now);
-        if excess(self.own(now), self.usual).is_zero() {
+        // The usual wait is old news, so a wait that rises on all nodes would seem too long on each.
+        let (own, [told, heard]) = (self.own(now), &mut self.echo);
+        told.add(own.as_secs_f64(), now, LASTING);
+        add_recent(heard, Duration::from_secs_f64(told.unfaded()), now);
+        if excess(own.min(Duration::from_secs_f64(heard.unfaded())), self.usual).is_zero() {
             self.kept_up_at = now;
         }
     }
@@ -89,10 +95,14 @@ mod tests {
     /// The nodes that ever lag if, after a calm time, calls wait on each for so long. The first one calls
     /// each that has a wait 100 times a second.
     fn lagging(waits_ms: &[Option<u64>]) -> Vec<usize> {
+        lagging_at(100, waits_ms)
+    }
+
+    fn lagging_at(calls_a_second: u32, waits_ms: &[Option<u64>]) -> Vec<usize> {
         let (mut now, mut lagging) = (Instant::now(), Vec::new());
         let mut nodes = waits_ms.iter().map(|_| Waits::new(now)).collect_vec();
         for step in 0..1500 {
-            now += Duration::from_millis(10);
+            now += Duration::from_secs(1) / calls_a_second;
             for (node, ms) in waits_ms.iter().enumerate().filter_map(|it| Some((it.0, (*it.1)?))) {
                 let waited = Duration::from_millis(if step < 500 { 1 } else { ms });
                 let usual = nodes[0].of_callees();
@@ -116,6 +126,15 @@ mod tests {
     fn trouble_that_all_called_nodes_share_makes_none_lag_even_as_it_begins() {
         assert_eq!(lagging(&[300, 80, 900, 200].map(Some)), [0; 0]);
         assert_eq!(lagging(&[None, Some(40), Some(50), None, None]), [0; 0]);
+    }
+
+    #[test]
+    fn h792_shared_trouble_makes_none_lag_at_any_rate_of_calls() {
+        for rate in [1, 5, 10, 15, 25, 40, 100, 1000] {
+            for nodes in 1..=6 {
+                assert_eq!(lagging_at(rate, &vec![Some(40); nodes]), [0; 0], "{rate} {nodes}");
+            }
+        }
     }
 
     #[test]
