@@ -6,6 +6,7 @@
 
 **Cause.** A node compared its own mean wait with the usual one, which has passed through two more means. With few calls that is two seconds old, so a wait that rose everywhere seemed too long on each node.
 
-**Fix.** A node passes its own wait through the same two means before it compares them. A node that really lags says so a little later.
+**Fix.** A node also passes its own wait through the same two means, and lags only if that is too long as well.
+Comparing only that one made a slow node say so later, which took a simulated p99 over its bound.
 
 **Test.** `h792_shared_trouble_makes_none_lag_at_any_rate_of_calls` in `crates/serving/src/routing/waits.rs`.

@@ -44,11 +44,10 @@ impl Waits {
     pub fn note_call(&mut self, waited: Duration, usual: Duration, now: Instant) {
         self.own.add(waited.min(LONGEST).as_secs_f64(), now, WAIT_MEMORY);
         add_recent(&mut self.usual, usual, now);
-        // The usual wait is old news, so a wait that rises on all nodes would seem too long on each.
         let (own, [told, heard]) = (self.own(now), &mut self.echo);
         told.add(own.as_secs_f64(), now, LASTING);
         add_recent(heard, Duration::from_secs_f64(told.unfaded()), now);
-        if excess(own.min(Duration::from_secs_f64(heard.unfaded())), self.usual).is_zero() {
+        if excess(own, self.usual).is_zero() {
             self.kept_up_at = now;
         }
     }
@@ -73,7 +72,11 @@ impl Waits {
     /// hold for all of its nodes.
     pub fn lags_behind(&self, now: Instant) -> bool {
         let called_at = self.own.count.since;
-        called_at > self.kept_up_at + LASTING && now < called_at + LASTING / 4
+        // The usual wait is old news, so a wait that rises on all nodes seems too long on each at first.
+        let as_old = Duration::from_secs_f64(self.echo[1].unfaded());
+        called_at > self.kept_up_at + LASTING
+            && now < called_at + LASTING / 4
+            && !excess(as_old, self.usual).is_zero()
     }
 }
 
