@@ -10,7 +10,7 @@ Figures are from `corpus` with `--ranker cheapest`, 1.2M rows and 100 queries a 
 No single centre can serve. Kinds may be nested, unequal or more than the regions, or be no kinds at all but a gradual change. So `crates/cells/src/centres.rs` takes a ladder: the table's centre, the means of the nearest half, eighth and so on of the regions,
 and then those of the nearest quarter, sixteenth and so on of the region's groups. A rung counts if it leaves at most 0.7 of the squared distance from the last that did. Most tables have one or two.
 
-- A mark's way inwards is its longest way to any of those centres.
+- A mark's way inwards is its longest way to any of those centres. The old order by the table's centre is [kept beside it](bugs/W810-the-other-kind-of-scene.md).
 - A query has a seed from each, unless that is much like one it has.
 
 The ways are worked out when a stripe is mounted, from the marks' signs and the entries' codes. So the stored format is the same, and any index that has marks gains at once. It takes about 3 µs an entry.

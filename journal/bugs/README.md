@@ -330,6 +330,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred
 - [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene
 - [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size (**open**)
+- [W810](W810-the-other-kind-of-scene.md): A search that was filtered to the other kind of scene missed an episode
 - [H730](H730-clips-by-example-are-slow.md): Clips by example are slow
 - [H790](H790-files-in-the-order-of-their-names.md): A fleet's files were indexed in the order of their names
 

@@ -24,7 +24,7 @@ impl Stripe<'_> {
         let inward = self.members.iter().filter_map(|it| it.shard.inward(self.tree));
         let inward = inward.map(|it| Census {
             inward: it.lists.count().into(),
-            bytes: it.lists.bytes() as u64,
+            bytes: it.bytes() as u64,
             ..Census::default()
         });
         of_shards.chain(inward).sum()

@@ -38,19 +38,27 @@ impl Stripe<'_> {
         let (mut cells, mut marks_read, mut has_unsifted) = (Vec::new(), 0, false);
         for (member, matches) in self.members.iter().zip(matches).filter(|it| it.1.count() > 0) {
             let Some(inward) = member.shard.inward(self.tree) else { continue };
-            let (marks, all) = (&inward.lists, inward.lists.count() as f32);
-            let end = marks.count().min((depth * all).ceil() as u32);
-            let chosen = (0..end).chain(inward.pointing(end, &reading.scenes));
-            let chosen = marks.by_shard(&chosen.map(|it| (it, 0.0)).collect()).remove(0);
-            let sifted = inward.sifted.saturating_sub(end);
-            marks_read += u64::from(end) + u64::from(sifted) * reading.scenes.len() as u64;
+            let all = inward.lists.count();
+            let end = all.min((depth * all as f32).ceil() as u32);
+            let (central, sifted) =
+                (end.min(inward.central.count()), inward.sifted.saturating_sub(end));
+            marks_read +=
+                u64::from(end + central) + u64::from(sifted) * reading.scenes.len() as u64;
             has_unsifted |= sifted > 0 && reading.scenes.is_empty();
-            let matching = SiftedMarks::of(&chosen, matches, f32::INFINITY);
-            scorer.sight((member, marks, &Default::default()), &matching, |number, it| {
-                let floor = it.floor(inquiry.rule.inward_margin);
-                let depth = (number < end).then_some(number as f32 / all);
-                cells.extend((floor <= cut).then_some(InwardCell { cell: it.cell, floor, depth }));
-            });
+            let copies = [
+                (&inward.lists, end, inward.pointing(end, &reading.scenes)),
+                (&inward.central, central, Vec::new()),
+            ];
+            for (marks, end, pointing) in copies {
+                let chosen = (0..end).chain(pointing).map(|it| (it, 0.0));
+                let chosen = marks.by_shard(&chosen.collect()).remove(0);
+                let matching = SiftedMarks::of(&chosen, matches, f32::INFINITY);
+                scorer.sight((member, marks, &Default::default()), &matching, |number, it| {
+                    let (cell, floor) = (it.cell, it.floor(inquiry.rule.inward_margin));
+                    let depth = (number < end).then_some(number as f32 / all as f32);
+                    cells.extend((floor <= cut).then_some(InwardCell { cell, floor, depth }));
+                });
+            }
         }
         let by_floor = |a: &InwardCell, b: &InwardCell| a.floor.total_cmp(&b.floor);
         let left_out =

@@ -158,7 +158,7 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (319_000, 2190, 5.6));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (319_000, 2430, 5.6));
 }
 
 /// W143.
@@ -207,7 +207,7 @@ fn more_blurred_frames_than_a_search_first_reads_marks_of() {
 #[test]
 fn blurred_frames_among_kinds_of_scene() {
     let flags = "--rows=1200000 --seed=305 --queries=50 --ranker=cheapest";
-    hold_with(flags, "blurs:128:looks=lit", "^blurred.*station", (121_000, 840, 6.4));
+    hold_with(flags, "blurs:128:looks=lit", "^blurred.*station", (133_000, 950, 6.4));
 }
 
 /// W781.
@@ -217,11 +217,19 @@ fn glimpses_among_kinds_of_scene() {
     hold_with(flags, "views:l2:looks=2", "^like, other stations$", (245_000, 1300, 7.0));
 }
 
+/// W810. The rule leaves a short scan and no probe or sample, so only the inward marks lead to the other hits.
+#[test]
+fn rows_that_lean_towards_the_other_kind_of_scene() {
+    let flags = "--rows=600000 --seed=1 --queries=40 --ranker=cheapest --rule=first_cells=32,\
+        missed_in_cells=9,late_winners=99,least_agreement=99,spread_cells=0,sampled_cells=0,plainest_cells=0";
+    hold_with(flags, "rare-homes-3:l2:looks=lit", "^like, other kind$", (38_000, 135, 7.6));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
     let flags = "--rows=3000000 --queries=100 --ranker=cheapest";
-    hold_with(flags, "homes-30", "^sampled", (172_000, 1140, 6.0));
+    hold_with(flags, "homes-30", "^sampled", (172_000, 1290, 6.0));
 }
 
 /// W226.

@@ -6,6 +6,9 @@
 //! A row leans so too while another scene hides a part of its own. It is then a hit for that scene alone, wherever
 //! it lies among the others. So where more marks lean than chance explains, a search also *sifts* all of those for the
 //! ones that point to its scene.
+//!
+//! Leans are estimates, and those towards near centres crowd out the others. So a second copy holds the marks that go
+//! furthest towards the table's centre, which each knows exactly. A query from another kind of scene lies that way.
 
 use std::f32::consts::FRAC_2_PI;
 
@@ -32,6 +35,8 @@ pub struct InwardMarks {
     pub lists: MarkLists,
     /// How many are to be sifted.
     pub sifted: u32,
+    /// Those that go furthest towards the table's centre, in that order. They are read as far as the others.
+    pub central: MarkLists,
 }
 
 impl InwardMarks {
@@ -41,6 +46,8 @@ impl InwardMarks {
     /// So each copy goes twice as far beyond the last as its mark does. Under dot, that makes it longer.
     pub fn of(leans: Vec<Lean>, (lists, place): (&MarkLists, usize), is_dot: bool) -> Self {
         let [fewest, most] = ONE_IN.map(|it| leans.len().div_ceil(it));
+        // Under dot, a row gains nothing by lying nearer to the table's centre.
+        let central = central(&leans, if is_dot { 0 } else { fewest }, lists, place);
         let mirrored = leans.iter().map(|it| it.mirrored);
         let mirrored = mirrored.k_largest_relaxed_by(most, f32::total_cmp).collect_vec();
         let mut furthest = leans
@@ -63,10 +70,14 @@ impl InwardMarks {
                 true => tail.along = Half::of(tail.along.get() + hope / 2.0 / lean.squared_length),
                 false => tail.bias = Half::of(tail.bias.get() - hope),
             }
-            let entry = tail.entry() - lists.first_entries[place];
-            (lean.number, Tail { entry: entry.to_le_bytes(), ..tail })
+            (lean.number, within(tail, lists, place))
         };
-        Self { lists: lists.copy_of(furthest.iter().map(copy)), sifted: sifted as u32 }
+        Self { lists: lists.copy_of(furthest.iter().map(copy)), sifted: sifted as u32, central }
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> usize {
+        self.lists.bytes() + self.central.bytes()
     }
 
     /// The numbers of the sifted ones from `start` on that point to any of some `scenes`, in ascending order.
@@ -79,4 +90,21 @@ impl InwardMarks {
         };
         scenes.iter().map(of_scene).kmerge().dedup().collect()
     }
+}
+
+/// A copy of the marks of so many `leans` as `count` that go furthest towards the table's centre.
+fn central(leans: &[Lean], count: usize, lists: &MarkLists, place: usize) -> MarkLists {
+    let tails = lists.tails();
+    let ways = leans.iter().map(|it| (tails[it.number as usize].way_inwards(), it.number));
+    let furthest = ways.k_largest_relaxed_by(count, |a, b| a.0.total_cmp(&b.0)).collect_vec();
+    let last = furthest.last().map_or(0.0, |(way, _)| *way);
+    lists.copy_of(furthest.iter().map(|&(way, number)| {
+        let tail = within(tails[number as usize], lists, place);
+        (number, Tail { bias: Half::of(tail.bias.get() - (way - last)), ..tail })
+    }))
+}
+
+/// A `tail` of some `lists`, with its entry as the shard at that `place` numbers it.
+fn within(tail: Tail, lists: &MarkLists, place: usize) -> Tail {
+    Tail { entry: (tail.entry() - lists.first_entries[place]).to_le_bytes(), ..tail }
 }

@@ -50,6 +50,12 @@ impl Tail {
         self.step.get().is_sign_negative()
     }
 
+    /// About how much nearer to the table's centre a stretch's rows lie than their centroid does, in squares.
+    /// [`super::Gains`] has the sum, and the centroid is taken to lie at the usual distance of 1.
+    pub fn way_inwards(&self) -> f32 {
+        -self.bias.get() - self.along.get()
+    }
+
     pub fn is_of_stretch(&self) -> bool {
         matches!(self.piece(), MarkedPiece::Stretch(_))
     }

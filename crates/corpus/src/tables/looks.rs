@@ -48,6 +48,12 @@ impl Looks {
     /// The `table`, whose classes are its stations, with these looks.
     pub fn on(self, table: CorpusTable) -> CorpusTable {
         let (size, station_of) = (table.size, table.class.clone());
+        // The directory cannot judge this filter. Where there are two kinds, it keeps the other.
+        let table = table.kind("like, other kind", |table, rng| {
+            let row = table.any_row(rng);
+            let station = (table.class)(table.episode_of(row));
+            table.like(row).filter(format!("class % 2 <> {}", station % 2))
+        });
         table.changed("looks", move |episode, rng, rows| {
             let own = self.of(size, station_of(episode));
             rows.chunks_mut(size.dimensions).for_each(|row| add(row, 1.0, &own));
