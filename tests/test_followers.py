@@ -86,7 +86,8 @@ def test_rows_come_to_match_with_time(lake, service, tmp_path):
         # So that it ends even if it has missed a row.
         lines(1)
         writer.append(table, rows_of([3]))
-        assert (sorted(in_python.result()), ids_in(lines(3))) == ([1, 2], [1, 2, 3])
+        # The rows of one round come in the order of their files, whose names are random.
+        assert (sorted(in_python.result()), sorted(ids_in(lines(3)))) == ([1, 2], [1, 2, 3])
 
 
 def test_a_table_is_followed_from_before_its_first_commit(lake, service, tmp_path):

@@ -144,7 +144,8 @@ def test_a_first_indexing_keeps_its_work_when_a_file_expires(lake):
     add(late)
     service.catch_up(table)
     with known_bug("H769", "^AssertionError"):
-        assert sum(reads(it) > reads(late) for it in others) < 8
+        # One request reads such a file whole.
+        assert sum(reads(it) > 1 for it in others) < 8
 
 
 def test_skipped_upserts_cost_the_same_however_many_came_before(lake):
