@@ -204,7 +204,7 @@ An entry whose code has been deleted says so under its title.
 | [going-wide](going-wide.md) | Every feature, on a table unlike the generated one | A record of findings |
 | [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
 | [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Earlier figures |
-| [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Current figures |
+| [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Earlier figures |
 | [billion-in-a-fleets-order](billion-in-a-fleets-order.md) | The same load on interleaved rows, with a copy in each zone | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |

@@ -1,9 +1,10 @@
-"""W601 and W781: recall in tables whose scenes are of two kinds, such as simulated and real."""
+"""W601, W781 and W811: recall of blurs and glimpses, where scenes are of two kinds or arms move."""
 
 import numpy as np
 import pyarrow as pa
 import pytest
 from harness import eventually, vectors
+from harness.known_bugs import known_bug
 from harness.recall import Ask, ExactSearch, unit
 
 pytestmark = pytest.mark.apart
@@ -14,10 +15,10 @@ def normal(rng, *shape):
     return rng.standard_normal((*shape, DIMENSIONS), np.float32)
 
 
-def episodes(rng, scenes):
+def episodes(rng, scenes, variety=0.2):
     """The view of each scene, the scene of each episode, and its frames, which wander."""
     views, scene = 0.4 * normal(rng, scenes, 1), rng.integers(scenes, size=EPISODES)
-    frames = views[scene] + 0.2 * normal(rng, EPISODES, 1)
+    frames = views[scene] + variety * normal(rng, EPISODES, 1)
     frames = frames + 0.03 * normal(rng, EPISODES, FRAMES).cumsum(axis=1)
     frames += 0.07 * normal(rng, EPISODES, FRAMES)
     return views, scene, frames
@@ -81,3 +82,25 @@ def test_glimpses_of_the_examples_scene_in_other_scenes(lake, service):
     asks = map(in_other_scenes, rng.choice(len(values), QUERIES).tolist())
     recall = mean_recall(lake, service, "glimpses", values, scene, asks)
     assert recall >= 0.95
+
+
+def test_glimpses_beside_an_arm_that_moves_in_view(lake, service):
+    """Six joints move in every episode, and the query is like five frames of one scene."""
+    rng = np.random.default_rng(1)
+    views, scene, frames = episodes(rng, scenes=8, variety=0.12)
+    ramps = np.maximum(0, 1 - abs(np.linspace(0, 4, FRAMES)[:, None] - np.arange(5)))
+    joints = np.float32(ramps) @ rng.standard_normal((EPISODES, 5, 6), np.float32)
+    frames += 0.13 * joints @ normal(rng, 6)
+    seen = 0.4 * moments(rng, share=0.002, width=4)
+    frames += seen * (views[rng.integers(len(views), size=EPISODES)] - frames)
+    values, scene = embedded(rng, frames), scene.repeat(FRAMES)
+
+    def in_other_scenes(own):
+        first, *more = rng.choice(np.flatnonzero(scene == own), 5).tolist()
+        request = {"filter": f"scene <> {own}"}
+        return Ask(like=first, also_like=tuple(more), matches=scene != own, request=request)
+
+    asks = map(in_other_scenes, rng.integers(len(views), size=QUERIES))
+    recall = mean_recall(lake, service, "arms", values, scene, asks)
+    with known_bug("W811", "^AssertionError"):
+        assert recall >= 0.95

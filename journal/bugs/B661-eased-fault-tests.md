@@ -19,3 +19,16 @@ It is open. The fixes since 0.6.0 have added these, by the reading of models tha
 | `restore_histories.rs`, which is new | It excuses two situations in which 3 of 8,000 seeds failed |
 
 Nobody but their authors has checked the replaced tests of W580 and H452 in the corpus, or that of the windows' edges.
+
+## Changed with the work on speed
+
+| Test | Change | Checked by a model tester |
+|---|---|---|
+| Four cases of `crates/corpus/tests/small.rs` | Their limits on work rose by 11 to 100% with the fix of W781 | As strict on recall, and looser on work |
+| Steady times in narrow columns | 512 may take 307 bytes, where it was 64. Nothing checks any longer that texts of digits shrink | Not weaker about answers |
+| `answering_nodes` in `test_handover.py` | It asks with bulk priority | It no longer covers light queries |
+| The simulation's balancer | It passes over lagging nodes at once | Its figures assume such a balancer |
+| Seed 6147 of the small disks | It failed 0.52 against 0.5 with short lines, and is now judged by the mean of 100 streams. That eases it | No |
+| `check_copies_of_overload` | It compares each segment, and not their total | No |
+| `test_rows_come_to_match_with_time` | It demanded an order of two rows that follows their files' random names, and failed three runs in eight | No |
+| H769's expected failure | It compared with a file that is itself read twice at times, and so missed the bug in half of the runs | No |

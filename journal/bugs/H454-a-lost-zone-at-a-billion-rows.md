@@ -34,3 +34,16 @@ It has not run on a billion rows. With two copies, a slow last owner still limit
 **Cost.** A light query's long stage runs on a third of the nodes, so it takes longer on an idle cluster. `/readyz` fails on a node whose host keeps taking its cores.
 
 **Tests.** `test_a_light_query_keeps_to_one_zone_also_in_a_long_stage`, `test_a_node_whose_host_keeps_stopping_it_is_not_ready_until_that_ends`, and those in `routing/waits.rs`. `with_two_copies_no_query_fails_either` is expected to fail. No test shows the missed p99, which the simulation meets.
+
+## On an idle machine, and on a billion rows
+
+The script that first showed it ran on an idle machine, with 24 nodes, 4M rows and two slow hosts, in turn with release 0.6.0. These are three runs of ea020cb7, from 3 s after each event. No answer was checked.
+
+| Event | Failed in 0.6.0 | Failed now | p99 now, ms |
+|---|---|---|---|
+| The loss | 87 to 92% | None | 314, 323 and 467 |
+| The loss under ingest | 57 to 61% | None, none and 1 of 3,105 | 384, 1,671 and 1,104 |
+| The zone returns empty | 73 to 85% | 3.8, 11.7 and 7.7% | |
+
+The script caps each node by the run's own CPU use, which gave the new build 5 to 21% more. Its verdict averages three phases, and so passes the return.
+[On a billion rows](../billion-in-a-fleets-order.md#the-run), 19% failed without a zone, where 59% had.

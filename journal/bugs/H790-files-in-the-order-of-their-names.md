@@ -19,3 +19,5 @@ A file of 25,000 rows has four frames of each of 6,667 videos, so a segment and 
 The names still decide in a table without a timestamp column, in a later commit of more files than a planner holds, and within one segment that a merge builds again. Segments that are already built stay as they are.
 
 **Test.** `tests/changes/test_order_of_files.py`, where 400 rows in a row lay in five segments and now lie in two at most.
+
+**What a tester found.** A share of a manifest now means other files, but its task has the same name. So an indexer of this commit must not take over from one of an earlier commit with format 8 in the middle of a first indexing or of reading keys, or deleted rows can stay. No release is affected, since their tasks lie in another folder. `verify` shows it.

@@ -280,7 +280,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B206](B206-a-roll-forward-is-not-noticed.md): A node did not notice that a rollback was undone
 - [B212](B212-a-replace-counts-as-a-rollback.md): A replace counted as a rollback
 - [B218](B218-at-least-after-other-absences.md): `at_least` still failed after some long absences of the indexers
-- [H626](H626-every-node-reads-the-metadata.md): Every node read each new metadata file, and still parses it (partly open) (**open**)
+- [H626](H626-every-node-reads-the-metadata.md): Every node read and parsed each new metadata file (**open** in part)
 - [H636](H636-a-joined-tables-expiry.md): A joined tables expiry (**open**)
 - [H637](H637-skipped-snapshots-are-slow.md): Skipped snapshots are slow (**open**)
 - [B655](B655-a-woken-planner-puts-a-copy-back.md): A woken planner puts a copy back
@@ -329,6 +329,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W600](W600-clips-by-example-stop-early.md): Clips by example stopped early
 - [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred
 - [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene
+- [W811](W811-glimpses-beside-a-moving-arm.md): Glimpses are missed where an arm moves in view (**open**)
+- [W793](W793-recall-under-a-far-filter-falls-with-the-size.md): Recall under a filter for far rows falls with the table's size (**open**)
 - [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size (**open**)
 - [W810](W810-the-other-kind-of-scene.md): A search that was filtered to the other kind of scene missed an episode
 - [H730](H730-clips-by-example-are-slow.md): Clips by example are slow
@@ -501,7 +503,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H830](H830-calls-taken-for-a-dropped-copy.md): A node read the store for a copy that it had just dropped
 - [H831](H831-row-maps-dropped-while-served.md): A full disk dropped the row maps that queries were reading
 - [H168](H168-a-lost-zone-fails-queries.md): A lost zone fails queries at half of the peak (**open**)
-- [H370](H370-slow-refusals.md): An overload's refusals come late, and some answers too (**open**)
+- [H370](H370-slow-refusals.md): An overload's refusals came late, and some answers too
+- [H850](H850-a-former-owner-drops-a-busy-copy.md): A former owner dropped a copy that queries were using
 - [H371](H371-empty-nodes-slow-queries.md): Nodes that start empty slow the cluster's queries (**open**)
 - [H372](H372-an-overload-while-nodes-leave.md): An overload while nodes leave is borne worse than before (**open**)
 - [H373](H373-many-nodes-collapse.md): Hundreds of nodes collapse at 800 queries a second (**open**)
