@@ -333,6 +333,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W793](W793-recall-under-a-far-filter-falls-with-the-size.md): Recall under a filter for far rows falls with the table's size (**open**)
 - [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size (**open**)
 - [W810](W810-the-other-kind-of-scene.md): A search that was filtered to the other kind of scene missed an episode
+- [W812](W812-a-look-from-a-far-kind.md): A closer look from a far kind of scene misses rows (**open**)
 - [H730](H730-clips-by-example-are-slow.md): Clips by example are slow
 - [H790](H790-files-in-the-order-of-their-names.md): A fleet's files were indexed in the order of their names
 

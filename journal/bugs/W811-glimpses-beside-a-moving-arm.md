@@ -12,4 +12,7 @@
 
 **Likely cause.** The arm's motion makes up most of each mark, so a glimpse's lean is not beyond chance in `marks/leaning.rs`. This comes from reading the code. No fix has been tried.
 
-**Test.** `test_glimpses_beside_an_arm_that_moves_in_view` in `tests/test_two_kinds_of_scene.py` expects the bug. Two runs had 0.905.
+**In the corpus,** the table `arm-views` has 0.922 to 0.977 on six seeds. Every such search takes the closer look there, and ends it too early. On the worst seed, `missed_in_cells=0.003` gives 0.975 for 2,450 cells
+in place of 1,422, and `looked_cells=4096` gives 0.990 for 4,311. Either would make many other searches dearer, so neither was taken.
+
+**Tests.** `faint_glimpses_where_an_arm_moves` in `crates/corpus/tests/small.rs` is strictly expected to fail. `test_glimpses_beside_an_arm_that_moves_in_view` in `tests/test_two_kinds_of_scene.py` expects the bug. Two runs had 0.905.

@@ -225,6 +225,22 @@ fn rows_that_lean_towards_the_other_kind_of_scene() {
     hold_with(flags, "rare-homes-3:l2:looks=lit", "^like, other kind$", (38_000, 135, 7.6));
 }
 
+/// W811 is open. The limits are those of scanning every cell, until a fix sets its own.
+#[test]
+#[should_panic(expected = "has a recall of")]
+fn faint_glimpses_where_an_arm_moves() {
+    let flags = "--rows=1500000 --segment-rows=40000 --seed=3 --queries=60 --ranker=cheapest";
+    hold_with(flags, "arm-views", "^like five", (1_500_000, 14_000, 5.0));
+}
+
+/// W812 is open, and so has such limits too.
+#[test]
+#[should_panic(expected = "has a recall of")]
+fn a_closer_look_from_a_far_kind_of_scene() {
+    let flags = "--rows=300000 --seed=98102 --queries=100 --ranker=segments";
+    hold_with(flags, "few-views:looks=far", "^like, other kind$", (300_000, 3800, 5.0));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
