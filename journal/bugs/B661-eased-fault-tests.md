@@ -28,7 +28,8 @@ Nobody but their authors has checked the replaced tests of W580 and H452 in the 
 | Steady times in narrow columns | 512 may take 307 bytes, where it was 64. Nothing checks any longer that texts of digits shrink | Not weaker about answers |
 | `answering_nodes` in `test_handover.py` | It asks with bulk priority | It no longer covers light queries |
 | The simulation's balancer | It passes over lagging nodes at once | Its figures assume such a balancer |
-| Seed 6147 of the small disks | It failed 0.52 against 0.5 with short lines, and is now judged by the mean of 100 streams. That eases it, and an expected failure of H74 keeps the old bound | No |
-| `check_copies_of_overload` | It compares each segment, and not their total | No |
-| `test_rows_come_to_match_with_time` | It demanded an order of two rows that follows their files' random names, and failed three runs in eight | No |
-| H769's expected failure | It compared with a file that is itself read twice at times, and so missed the bug in half of the runs | No |
+| Seed 6147 of the small disks | It failed 0.52 against 0.5 with short lines, and is now judged by the mean of 100 streams. That eases it, and an expected failure of H74 keeps the old bound | Looser, since nothing else bounds one stream |
+| `check_copies_of_overload` | It compares each segment, and not their total | Stricter, but for the last segment |
+| `test_rows_come_to_match_with_time` | It demanded an order of two rows that follows their files' random names, and failed three runs in eight | It no longer checks any order, which nothing promises |
+| H769's expected failure | It compared with a file that is itself read twice at times, and so missed the bug in half of the runs | As strict |
+| Three cases of `small.rs` again | Their limits on cells rose by 11 to 13% with the fix of W810 | No |

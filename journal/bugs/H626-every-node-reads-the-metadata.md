@@ -20,3 +20,6 @@ A watcher reads each file once, for itself and all who ask, and only from the fo
 The three watchers still read each file whole, and every node holds about 400 bytes for each retained snapshot.
 
 **Tests.** `tests/test_relayed_metadata.py` counts the reads of the store and of a REST catalog. `crates/lake/src/metadata/tests.rs` counts what a commit parses and sends, and compares each state with the `iceberg` crate's.
+
+**What a tester found.** Some 9,000 requests over 250 changes of long histories, on SQL and REST, had no wrong answer. No faults were injected there.
+On REST with 128 snapshots or more, a node now waits out its reads of the metadata file before it asks the catalog for all of it. When those reads hung, a commit was searchable after 18 s in place of 0.3.

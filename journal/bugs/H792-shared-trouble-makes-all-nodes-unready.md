@@ -10,3 +10,4 @@
 Comparing only that one made a slow node say so later, which took a simulated p99 over its bound.
 
 **Test.** `h792_shared_trouble_makes_none_lag_at_any_rate_of_calls` in `crates/serving/src/routing/waits.rs`.
+A second tester ran the first one's script on the first form of the fix, and no node was unready in 437 polls.
