@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness import eventually
 
 FILES, FILE_ROWS = 120, 50
 
@@ -24,6 +25,8 @@ def test_h790_neighbours_in_time_share_a_segment(own_lake, own_service, planner)
     table.add_files(sorted(files))
     service.index(table, "--filter=id", "--max-segment-rows=1000")
 
+    # Only the directory rules segments out, and it may come a version later.
+    eventually(lambda: service.status(table)["uncovered_segments"] == 0)
     assert service.status(table)["segments"] >= 6
     for first in range(0, len(ids), 400):
         request = {"filter": f"id >= {first} AND id < {first + 400}", "count": True}
