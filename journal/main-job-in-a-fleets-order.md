@@ -67,3 +67,25 @@ No function of the row fetch has over 1.5%. Its distance from the limit was not 
 - **The searches.** The benchmark's 20M rows take about 5 ms more than these 3.6M, and that was not profiled. If ingest has the same share there, a query would take 13 ms without any of that work.
 - **Full cores.** In the tenths of a second in which queries queued, the nodes' async threads had 1.95 of the four cores, fresh builds 1.0, packing 0.26 and idleness 0.2. The benchmark keeps 19 of its 22 cores busy.
 - **A row is packed three times,** where two would do, since merges and compactions give its file to other owners. Copying packed pages from a peer would save about 1.5%, and was not built. With three zones it would save more, which was not measured.
+
+## At full size, on an idle machine
+
+The benchmark ran on 20M rows with `--streams 6667`, in turn with release 0.6.0, three times each. **The targets of 200 ms, 10 CPU ms and 300 s are all missed.**
+
+| What | 5d73a019 | ee9e02eb |
+|---|---|---|
+| Failed, of 32,102 | 0, 6,427 and 101 | None |
+| Median, ms | 143, 481 and 171 | 131, 132 and 131 |
+| p99, ms | 428, none and 1,164 | 316, 245 and 312 |
+| CPU ms a query | 15.7, 22.2 and 17.1 | 15.9, 16.0 and 15.6 |
+| The indexers' CPU s | 429, 580 and 404 | 323, 317 and 321 |
+| Commit to searchable, p99 s | 8.7, 15.5 and 10.7 | 6.9, 6.4 and 9.9 |
+| Most waves of reads | 3, 4 and 4 | 1 |
+| The first indexing, rows a CPU s | 42,000 to 52,000 | 68,000 to 72,000 |
+| Wrong, of those checked | None of 3,986 | None of 4,284 |
+| The lowest recall of a kind | 0.990 | 0.990 |
+
+The host withheld 284 and 101 CPU s from the release's second and third runs, so those say little. On a quiet host it had failed 435, 0 and 59 queries, at 15.2 to 15.8 CPU ms and 369 to 426 s for the indexers.
+
+So the indexers gained, and second waves are gone. But neither the p99 nor a query's CPU time is better than at 07c9cbc7, before this work, which had 441, 266 and 267 ms and 15.2 to 15.6 CPU ms on another machine.
+The small runs above did not show that. By them, the slow queries wait for full cores, which nobody has checked at this size.
