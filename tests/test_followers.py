@@ -1,6 +1,5 @@
 """A follower gives each new match once, in both clients."""
 
-import itertools
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -8,8 +7,9 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 
 import pyarrow as pa
+import pytest
 from changes import writer
-from harness import FRAME_INDEX, LAKEPIN, Refused, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, LAKEPIN, Refused, Service, eventually, frames
 from harness.encoders import StandIn
 from harness.relay import Cut, Relay
 from pyiceberg.types import StringType
@@ -48,11 +48,14 @@ def following(lake, url, name, path, *flags):
             follower.terminate()
 
 
-def first_in_python(url, name, count, **query):
+def in_python_until(url, name, last, **query):
+    """The ids of all pages up to the one that has the `last`."""
     with lakepin.Client(url, client=f"{name}-python") as client:
         pages = client.table(name).follow(since_key="frame_id", every_s=0.1, **query)
-        rows = itertools.chain.from_iterable(page.to_list() for page in pages)
-        return [row["frame_id"] for row in itertools.islice(rows, count)]
+        ids = []
+        while last not in ids:
+            ids += [row["frame_id"] for row in next(pages).to_list()]
+        return ids
 
 
 def answered(service, client):
@@ -78,7 +81,7 @@ def test_rows_come_to_match_with_time(lake, service, tmp_path):
         ThreadPoolExecutor() as threads,
         following(lake, url, name, tmp_path / "rows", *flags) as lines,
     ):
-        in_python = threads.submit(first_in_python, url, name, 2, since=head_of(table), filter=sql)
+        in_python = threads.submit(in_python_until, url, name, 3, since=head_of(table), filter=sql)
         due = datetime.now(UTC) + timedelta(seconds=10)
         writer.append(table, rows_of([1], due))
         eventually(lambda: datetime.now(UTC) > due)
@@ -87,7 +90,7 @@ def test_rows_come_to_match_with_time(lake, service, tmp_path):
         lines(1)
         writer.append(table, rows_of([3]))
         # The rows of one round come in the order of their files, whose names are random.
-        assert (sorted(in_python.result()), sorted(ids_in(lines(3)))) == ([1, 2], [1, 2, 3])
+        assert sorted(in_python.result()) == sorted(ids_in(lines(3))) == [1, 2, 3]
 
 
 def test_a_table_is_followed_from_before_its_first_commit(lake, service, tmp_path):
@@ -100,7 +103,7 @@ def test_a_table_is_followed_from_before_its_first_commit(lake, service, tmp_pat
         ThreadPoolExecutor() as threads,
         following(lake, url, name, tmp_path / "rows", *flags) as lines,
     ):
-        in_python = threads.submit(first_in_python, url, name, 2, since={"ref": "main"})
+        in_python = threads.submit(in_python_until, url, name, 2, since={"ref": "main"})
         eventually(lambda: all(answered(service, f"{name}-{it}") for it in ["cli", "python"]))
         writer.append(table, rows_of([1]))
         lines(1)
@@ -141,8 +144,11 @@ def test_the_command_outlasts_a_restart_of_its_node(lake, service, tmp_path):
         assert ids_in(lines(2)) == [1, 2]
 
 
-def test_with_commits_a_round_outlasts_an_expiry(lake, service):
-    table = indexed(lake, service, "followed.expired", [0])
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_round_outlasts_an_expiry(lake, service, commits, monkeypatch):
+    """B651. Later commits move the expired snapshot's version out of the state file."""
+    monkeypatch.setattr(lake, "commits", commits)
+    table = indexed(lake, service, f"followed.expired_{commits:d}", [0])
     writer.append(table, rows_of([1]))
     service.catch_up(table)
     last = service.search(table, since=since(head_of(table)))["snapshot"]["id"]
@@ -150,8 +156,11 @@ def test_with_commits_a_round_outlasts_an_expiry(lake, service):
     service.catch_up(table)
     writer.expire(table, int(last))
     eventually(lambda: is_expired(service, table, last))
-    with known_bug("B651", "snapshot_expired: since.snapshot"):
-        assert len(service.search(table, 0, since=since(last))["hits"]) == 1
+    for id in range(3, 14):
+        answer = service.search(table, since=since(last), count=True)
+        assert (answer["since"]["id"], answer["count"]) == (last, id - 2)
+        writer.append(table, rows_of([id]))
+        service.catch_up(table)
 
 
 def is_expired(service, table, snapshot):

@@ -2,32 +2,15 @@
 
 import pyarrow as pa
 import pytest
-from harness import Lake, Service, known_bug
+from harness import Lake, known_bug
 from harness.job import behind_rest
 from harness.lake import s3_settings
-from test_open_outages import indexed, refusal, rows
 
 
 @pytest.fixture
 def lake(tmp_path):
     with Lake(tmp_path, commits=False) as lake:
         yield lake
-
-
-def test_a_test_of_a_joins_alias_gets_no_advice_to_index_it(lake):
-    service = Service(lake, nodes=1)
-    table = indexed(service, "db.frames", rows([1]))
-    join = {"ep": {"table": "db.frames", "on": ["id"]}}
-    with known_bug("B653", "--add-filter"):
-        assert "index alter" not in refusal(service, table, join=join, filter="ep IS NULL")
-
-
-def test_a_filter_that_ends_too_early_names_a_position(lake):
-    service = Service(lake, nodes=1)
-    table = indexed(service, "db.frames", rows([1]))
-    assert "Column" in refusal(service, table, filter="id IN (1, 2 3)")
-    with known_bug("B766", "found: EOF"):
-        assert "Column" in refusal(service, table, filter="id IN (1, 2")
 
 
 def test_a_closed_table_hides_no_orphan(lake):

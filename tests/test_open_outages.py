@@ -4,71 +4,19 @@ import os
 import re
 import time
 
-import pyarrow as pa
 import pytest
 from changes import writer
-from harness import Lake, Refused, Service, eventually, known_bug
+from harness import Lake, Service, eventually, known_bug
 from harness.job import behind_rest
 from harness.lake import s3_settings
+from harness.small import indexed, refusal, rows, stop_indexer
 from pyiceberg.exceptions import ForbiddenError
-
-JOIN = {"ep": {"table": "db.episodes", "on": ["id"]}}
 
 
 @pytest.fixture
 def lake(tmp_path):
     with Lake(tmp_path, commits=False) as lake:
         yield lake
-
-
-def rows(ids, picture_bytes=1):
-    return pa.table({"id": ids, "picture": [os.urandom(picture_bytes) for _ in ids]})
-
-
-def indexed(service, name, contents):
-    table = service.lake.create_table(name, contents)
-    service.index(table, "--filter=id")
-    return table
-
-
-def stop_indexer(service):
-    service.indexers[0].kill()
-    service.indexers[0].wait()
-
-
-def refusal(service, table, node=0, **request):
-    try:
-        service.search(table, node, **request)
-    except Refused as refused:
-        return str(refused)
-    return ""
-
-
-def test_a_query_for_the_head_can_be_repeated_after_the_expiry_of_a_joined_table(lake):
-    service = Service(lake, nodes=1)
-    frames = indexed(service, "db.frames", rows(range(10)))
-    episodes = indexed(service, "db.episodes", rows(range(2000), 1000))
-    stop_indexer(service)
-    episodes.overwrite(rows(range(2000), 1000))
-    writer.expire(episodes)
-    stale = {"deadline_ms": 3000, "select": ["id", "ep.picture"]}
-    with known_bug("H636", "snapshot_expired"):
-        assert "index_behind" in refusal(service, frames, join=JOIN, **stale)
-
-
-def test_one_node_checks_the_keys_of_a_joined_table(lake):
-    service = Service(lake, nodes=2)
-    frames = indexed(service, "db.frames", rows(range(10)))
-    indexed(service, "db.episodes", rows(range(100)))
-    request = {"join": JOIN, "select": ["ep.id"], "explain": True}
-
-    def rounds(node):
-        return len(service.search(frames, node, **request)["explain"]["stages"])
-
-    first, again, elsewhere = rounds(0), rounds(0), rounds(1)
-    assert again < first
-    with known_bug("B657", "^AssertionError"):
-        assert elsewhere == again
 
 
 def test_a_second_repair_does_not_wait_for_a_walk_through_all_snapshots(lake):

@@ -15,9 +15,10 @@ import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from changes.scan import live_rows
-from harness import LAKEPIN, Oracle, Refused, eventually, frames
+from harness import LAKEPIN, Lake, Oracle, Refused, Service, eventually, frames
 from harness.mining import mine
 from harness.queries import FILTERS, TEXTS
+from harness.small import refusal
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.types import DecimalType, LongType
 
@@ -394,18 +395,16 @@ def test_what_cannot_be_answered_is_refused(lake, service):
             service.search(table, **request)
 
 
-def test_an_expired_snapshot_is_refused(lake, service):
-    lake.commits = False
-    try:
+def test_an_expired_snapshot_is_refused_after_the_hold(tmp_path):
+    with Lake(tmp_path, commits=False) as lake:
+        service = Service(lake, nodes=1, LAKEPIN_HOLD_SECONDS="2")
         table = small_table(lake, service, "since.expired")
-    finally:
-        lake.commits = True
-    first = head_of(table)
-    writer.append(table, rows_of([40]))
-    service.catch_up(table)
-    writer.expire(table, int(first))
-    with pytest.raises(Refused, match=r"snapshot_expired: since\.snapshot: "):
-        service.search(table, since=since(first))
+        first = head_of(table)
+        writer.append(table, rows_of([40]))
+        service.catch_up(table)
+        writer.expire(table, int(first))
+        said = eventually(lambda: refusal(service, table, since=since(first)))
+        assert "snapshot_expired: since.snapshot: " in said
 
 
 def test_an_export_repeats_after_its_name_has_moved(lake, service, tmp_path):

@@ -1,9 +1,14 @@
-# B657: every node checks a joins keys
+# B657: every node fetched all of a join's keys after each commit
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** Every node fetches all of a join's keys again after each commit to the joined table.
+**Cause.** `Joins::check_keys` listed all keys at the coordinator, to see that none comes twice, and its result held for one set of segments.
 
-**Cause.** `Joins::check_keys` lists all keys at the coordinator, to see that none comes twice, and only that node keeps the result.
+**Fix.** A node remembers the last version that has passed. It lists the keys of the segments that may have a row which that version lacks, as `since` finds them, and counts all rows that have those keys. Deletes cost nothing, and a rollback counts as a change.
+If the earlier version cannot be read, or a key does come twice, it lists all keys as before.
 
-It is open. `test_one_node_checks_the_keys_of_a_joined_table` in `tests/test_open_outages.py` is expected to fail.
+**Not taken.** One node could check for all others. That node would still fetch every key after each commit, and every query would depend on it. So the earlier test, which asked for that, was replaced by one that counts bytes.
+
+**What is left.** A node's first join with a table still fetches all of its keys, and a merge has the merged segment's keys checked again. A key of several columns is still tested in every row, but only the new ones are sent.
+
+**Tests.** `test_a_commit_has_only_its_own_keys_checked` in `tests/test_joins_under_change.py`. The next test there compares the check with a scan through random appends, deletes and rollbacks.

@@ -1,9 +1,11 @@
-# B766: errors that name no stage or position
+# B766: errors that named no stage or position
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** A late query with facets names no stage, and a filter that ends too early no position.
+**How it showed.** A late query with facets named no stage, and a filter that ends too early no position.
 
-**Cause.** The parser's message for the end of its input has no position. Why the coordinator's own timer wins over the stage's error is not traced.
+**Cause.** A heavy query runs on another thread, so the coordinator's timer fired before the stage's own error had come. And the token that the parser supplies for the end of its input has no position.
 
-It is open. `test_a_filter_that_ends_too_early_names_a_position` in `tests/test_open_messages.py` is expected to fail.
+**Fix.** A search that misses its deadline names its slowest stage, from the record that the query log uses. The filter's tokens end with one that has a position.
+
+**Tests.** `tests/test_messages.py`.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, QueryError};
 use crate::limits::{ROW_BYTES, SUBQUERY_BYTES, SUBQUERY_KEYS};
+use crate::protocol::VersionName;
 
 /// A failed step.
 #[derive(Debug, Clone, Serialize, Deserialize, thiserror::Error)]
@@ -42,6 +43,9 @@ pub enum Failure {
     /// A light query has turned out to be costly, and has to start again in the heavy lane.
     #[error("the query is too costly for the light lane")]
     Outgrown,
+    /// This version of a joined table's head has lost a file, so the query must start again on a later one.
+    #[error("{1}")]
+    JoinLost(Box<VersionName>, QueryError),
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -60,6 +64,11 @@ impl Failure {
     /// Whether nodes or the store were too busy or too slow, which more work would only make worse.
     pub fn is_strain(&self) -> bool {
         self.is_overload() || self.is_late()
+    }
+
+    /// Whether a file is gone or damaged, so that only another version can answer.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Vanished(_) | Self::IndexLost(_) | Self::Corrupt(_))
     }
 
     /// Whether it was refused as past a limit.
@@ -81,14 +90,14 @@ impl Failure {
     pub fn is_skippable(&self) -> bool {
         match self {
             Self::Query(error) => !matches!(error.status(), 400 | 413),
-            failure => !matches!(failure, Self::Outgrown),
+            failure => !matches!(failure, Self::Outgrown | Self::JoinLost(..)),
         }
     }
 
     /// What the client hears. If it `named` one snapshot, a retry cannot bring a lost file back.
     pub fn for_client(self, named: bool) -> QueryError {
         match self {
-            Self::Query(error) => error,
+            Self::Query(error) | Self::JoinLost(_, error) => error,
             Self::Unanswered(_) | Self::Cold(_) | Self::NoRoom(_) | Self::NotWarm => {
                 ErrorCode::NodeUnavailable.because(self)
             }

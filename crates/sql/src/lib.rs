@@ -36,7 +36,7 @@ use lakepin_segment::filter::{Expression, FilterError, Pick, Predicate, resolve_
 use sqlparser::ast::Expr;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
 pub use aggregate::aggregate;
 use binder::{Binder, Purpose};
@@ -136,6 +136,9 @@ fn parsed<T>(
     bind: impl FnOnce(&Expr) -> Result<T, FilterError>,
 ) -> Result<T, FilterError> {
     free_column_names(&mut tokens);
+    // The end that the parser supplies has no position for its errors.
+    let end = tokens.last().map(|last| Span::new(last.span.end, last.span.end));
+    tokens.extend(end.map(|span| TokenWithSpan::new(Token::EOF, span)));
     let stack_bytes =
         tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {

@@ -98,6 +98,11 @@ impl QueryRecord {
         meters.push(meter.clone());
     }
 
+    /// How long its slowest stage has taken, and its name.
+    pub(crate) fn slowest_stage(&self) -> Option<(Duration, &'static str)> {
+        self.spent().slowest_stage
+    }
+
     pub(super) fn spent(&self) -> Spent {
         let state = self.state.lock();
         state.meters.iter().fold(state.earlier, |spent, meter| spent.with(meter))

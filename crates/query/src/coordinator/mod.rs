@@ -139,6 +139,7 @@ impl Node {
             outcome = answer => outcome,
             error = arrival.record.cancelled() => Err(error),
         };
+        let outcome = outcome.map_err(|error| remedy::with_slowest_stage(error, &arrival.record));
         let outcome = outcome.map_err(|error| remedy::with_remedy(error, &request));
         count_outcome(&outcome);
         metrics::histogram!("lakepin_query_seconds").record(arrival.at.elapsed());
@@ -161,14 +162,19 @@ impl Node {
         let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let wanted = Wanted { choice: request.snapshot.clone(), freshness, kept };
-        let mut sides = Sides::new(rights.clone(), &table, wanted.clone());
-        sides.repeat(request.reading.as_ref());
-        let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
-        sides.begin_query(self, earlier, request, deadline).await?;
-        let mut source = match &cursor {
-            Some(cursor) => Box::pin(cursor.origin.resume(self, &table, false, deadline)).await?,
-            None => wanted.open(self, &table, deadline).await?,
+        let begin = || async {
+            let mut sides = Sides::new(rights.clone(), &table, wanted.clone());
+            sides.repeat(request.reading.as_ref());
+            sides.is_bound = cursor.is_some();
+            let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
+            sides.begin_query(self, earlier, request, deadline).await?;
+            let source = match &cursor {
+                Some(it) => Box::pin(it.origin.resume(self, &table, false, deadline)).await?,
+                None => wanted.open(self, &table, deadline).await?,
+            };
+            Ok::<_, QueryError>((sides, source))
         };
+        let (mut sides, mut source) = begin().await?;
         let mut set_back = None;
         loop {
             let attempt = Attempt {
@@ -198,6 +204,15 @@ impl Node {
             }
             set_back = (!source.is_bound).then(|| source.refusal(failure.clone()));
             match cursor {
+                _ if let Failure::JoinLost(version, cause) = failure => {
+                    let joined = timeout_at(deadline, self.tables.table_named(&version.table));
+                    let joined = Box::pin(joined).await.map_err(|_| late())??;
+                    if !Box::pin(joined.moves_on_from(version.root, deadline)).await {
+                        return Err(cause);
+                    }
+                    set_back = Some(cause);
+                    (sides, source) = Box::pin(begin()).await?;
+                }
                 Some(_) => Box::pin(source.recover(self, failure, deadline)).await?,
                 None => source = Box::pin(wanted.reopen(self, &source, failure, deadline)).await?,
             }

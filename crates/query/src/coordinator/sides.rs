@@ -15,8 +15,8 @@ use super::plan::bad;
 use super::source::{Origin, Source, Wanted, kept_names};
 use super::version_choice::late;
 use crate::api::{
-    Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots, Since,
-    SnapshotChoice, SnapshotName,
+    ErrorCode, Note, QueryError, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots,
+    Since, SnapshotChoice, SnapshotName,
 };
 use crate::failure::Result;
 use crate::follow::FollowedTable;
@@ -78,6 +78,8 @@ pub struct Sides {
     taken: Vec<TakenSide>,
     /// How many more it may take.
     room: usize,
+    /// Whether the request must stay with the heads that it takes, since it may have given part of its answer.
+    pub is_bound: bool,
 }
 
 #[derive(Clone)]
@@ -92,7 +94,8 @@ struct TakenSide {
 impl Sides {
     /// For a request that wants the `searched` snapshot of `table`.
     pub fn new(rights: Rights, table: &FollowedTable, searched: Wanted) -> Self {
-        Self { rights, table: table.name.clone(), searched, taken: Vec::new(), room: SIDE_TABLES }
+        let (table, taken) = (table.name.clone(), Vec::new());
+        Self { rights, table, searched, taken, room: SIDE_TABLES, is_bound: true }
     }
 
     /// Goes on for a query that sends this `reading` back.
@@ -268,7 +271,7 @@ impl Sides {
             if let (Ok(side), WantedSide::Usual(searched)) = (&mut *side, wanted)
                 && side.is_searched
             {
-                *side = Side::searched(searched);
+                *side = Side::searched(searched, self.is_bound);
             }
             return side.clone();
         }
@@ -317,12 +320,21 @@ impl Sides {
         }
         let chosen = match wanted {
             WantedSide::Usual(searched) if searched.table.name == table.name => {
-                return Ok(Side::searched(searched));
+                return Ok(Side::searched(searched, self.is_bound));
             }
             WantedSide::Usual(_) => None,
             WantedSide::Since(since) => {
                 let earlier = Wanted { choice: Some(since.snapshot.clone()), ..Wanted::default() };
-                let source = earlier.open(node, &table, deadline).await?;
+                let source = match (earlier.open(node, &table, deadline).await, &since.snapshot) {
+                    // A follower names the snapshot of its last answer, which no tag keeps.
+                    (Err(error), SnapshotChoice::Exact(id))
+                        if error.code == ErrorCode::SnapshotExpired =>
+                    {
+                        let held = timeout_at(deadline, Source::lately_served(&table, id.0));
+                        Box::pin(held).await.map_err(late)??.ok_or(error)?
+                    }
+                    (source, _) => source?,
+                };
                 return Ok(Side { source, chosen: wanted.only_for(), is_searched: false });
             }
             WantedSide::Chosen(chosen) | WantedSide::Own(chosen) => Some(chosen),
@@ -339,7 +351,8 @@ impl Sides {
         let source = wanted.open(node, &table, deadline).await.map_err(failed)?;
         let schema = chosen.and_then(|it| it.as_ref()?.schema_id()).map(Reading::of_schema);
         let mut source = source.read_as(schema.as_ref()).map_err(failed)?;
-        (source.is_empty, source.is_bound) = (chosen == Some(&None), true);
+        (source.is_empty, source.is_bound) =
+            (chosen == Some(&None), source.is_bound || self.is_bound);
         Ok(Side { source, chosen: chosen.map(digest), is_searched: false })
     }
 
@@ -384,9 +397,9 @@ impl WantedSide<'_> {
 }
 
 impl Side {
-    fn searched(searched: &Source) -> Self {
+    fn searched(searched: &Source, is_bound: bool) -> Self {
         let mut source = searched.clone();
-        source.is_bound = true;
+        source.is_bound |= is_bound;
         Self { source, chosen: None, is_searched: true }
     }
 

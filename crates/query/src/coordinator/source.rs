@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
+use lakepin_version::{Resolution, WantedSnapshot};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -103,8 +104,9 @@ impl Wanted {
                 Some(next.map_err(|it| it.for_client(true))?)
                     .filter(|next| next.view.name.root != view.name.root)
             }
-            Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_)
-                if !self.is_named() && table.moves_on_from(view, deadline).await =>
+            _ if !self.is_named()
+                && failure.is_loss()
+                && table.moves_on_from(view.name.root, deadline).await =>
             {
                 Some(self.open(node, table, deadline).await?)
             }
@@ -227,6 +229,22 @@ impl Source {
     pub fn found_before(table: &Arc<FollowedTable>, view: View, tag: Option<String>) -> Self {
         let (table, staleness, found) = (table.clone(), Staleness::default(), HowFound::Before);
         Self { table, view, tag, staleness, is_empty: false, is_bound: true, found }
+    }
+
+    /// For an expired snapshot that was served within the hold, whose version still has its files.
+    pub async fn lately_served(table: &Arc<FollowedTable>, id: i64) -> Result<Option<Self>> {
+        let found = async {
+            match table.observer.resolve(&WantedSnapshot::Held(id)).await? {
+                Resolution::Root(entry) => table.version(entry.root).await.map(Some),
+                _ => Ok(None),
+            }
+        };
+        let version = match found.await {
+            Err(Failure::IndexLost(_)) => None,
+            found => found.map_err(|failure| failure.for_client(true))?,
+        };
+        Ok(version
+            .map(|version| Self::found_before(table, View { version, as_written: true }, None)))
     }
 
     /// The same for a request that sends back this `reading`.

@@ -57,7 +57,9 @@ pub async fn planned<'a>(
         };
         let open = match (node.compute(is_short(request), plan).await, context.take_open()) {
             (Ok(query), _) => break query,
-            (Err(error), open) if open.is_empty() => return Err(error.into()),
+            (Err(error), open) if open.is_empty() => {
+                return Err(joins.iter().fold(error, |error, it| it.explain(error)).into());
+            }
             (Err(_), open) => open,
         };
         timeout_at(time.end, runner.answer_all(open)).await.map_err(late)??;

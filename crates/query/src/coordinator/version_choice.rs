@@ -305,6 +305,7 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
         WantedSnapshot::AtLeast(id)
         | WantedSnapshot::Exact(id)
         | WantedSnapshot::Protected(id)
+        | WantedSnapshot::Held(id)
         | WantedSnapshot::Line { from: id, .. }
         | WantedSnapshot::Descent { from: id, .. } => {
             format!("snapshot {id}")
@@ -319,7 +320,7 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
         ) => behind(format!(
             "the catalog does not have {name} yet, or it expired before an indexer saw it"
         )),
-        (Unknown, WantedSnapshot::Exact(_) | WantedSnapshot::Protected(_)) => ErrorCode::NotFound.because(format!(
+        (Unknown, WantedSnapshot::Exact(_) | WantedSnapshot::Protected(_) | WantedSnapshot::Held(_)) => ErrorCode::NotFound.because(format!(
             "the table has no {name}: it never had, or that expired before an indexer saw it"
         )),
         (Unknown, WantedSnapshot::Ref(tag)) => {
@@ -351,8 +352,8 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
             "the table's history no longer shows a retained snapshot as the head at that time",
         ),
         (Resolution::Expired, WantedSnapshot::AtLeast(_)) => ErrorCode::SnapshotExpired.because(format!(
-            "the history between {name} and the head expired before an indexer saw it, so nothing \
-             shows that the head descends from it"
+            "nothing shows that the head descends from {name}: the table was replaced, or the history \
+             between them expired before an indexer saw it"
         )),
         (Resolution::Expired, WantedSnapshot::Ref(_)) => {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired, and its tag was lost"))

@@ -33,6 +33,8 @@ pub enum WantedSnapshot {
         /// Its descendant, or itself.
         to: i64,
     },
+    /// Just this snapshot, also if it has expired but was served within the hold.
+    Held(i64),
 }
 
 /// What one state of a table says to a request for a snapshot.

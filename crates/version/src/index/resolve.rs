@@ -26,7 +26,11 @@ pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolutio
         WantedSnapshot::Protected(id) if table.metadata.snapshot_by_id(*id).is_some() => {
             return Ok(Resolution::Protected(index.protection(*id)));
         }
-        WantedSnapshot::Protected(id) => &WantedSnapshot::Exact(*id),
+        WantedSnapshot::Held(id) if state.has_lately_served(*id) => {
+            let entry = Versions::load(state, store).await?.entry(*id);
+            return Ok(entry.map_or(Resolution::Expired, Resolution::Root));
+        }
+        WantedSnapshot::Protected(id) | WantedSnapshot::Held(id) => &WantedSnapshot::Exact(*id),
         wanted => wanted,
     };
     if let WantedSnapshot::AtLeast(id) | WantedSnapshot::Exact(id) = wanted
@@ -94,7 +98,7 @@ fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Resolution 
                 None => by_ref(index, lineage, name),
             }
         }
-        WantedSnapshot::AsOf(_) | WantedSnapshot::Protected(_) => {
+        WantedSnapshot::AsOf(_) | WantedSnapshot::Protected(_) | WantedSnapshot::Held(_) => {
             unreachable!("it has become `Exact`")
         }
     }

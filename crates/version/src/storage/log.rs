@@ -75,7 +75,9 @@ impl Versions {
         table: &Table,
         store: &IndexStore,
     ) -> Result<()> {
-        if let Some((stored, staying)) = self.overflow(&state.log, table) {
+        if let Some((stored, staying)) =
+            self.overflow(&state.log, table, |id| state.has_lately_served(id))
+        {
             let chunk = store.keep_header(&stored).await?;
             store.log_chunks.lock().insert(chunk.id, LogChunk::new(stored));
             state.log.spill_to(chunk, staying, state.current);

@@ -134,6 +134,10 @@ impl Holds {
         }
     }
 
+    pub fn has_served(&self, snapshot_id: i64) -> bool {
+        self.served.iter().any(|it| it.snapshot_id == snapshot_id)
+    }
+
     /// Notes that `next` replaces the `current` version in this `generation` of the state. The old
     /// snapshot stays listed even if `next` has all its files, since an expiry that is under way may take `next`.
     pub fn supersede(

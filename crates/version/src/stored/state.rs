@@ -63,6 +63,12 @@ impl IndexState {
         self.current.is_some_and(|current| current.is_of_the_head(table))
     }
 
+    /// Whether a version of this snapshot is the current one, or was within the hold.
+    pub(crate) fn has_lately_served(&self, snapshot_id: i64) -> bool {
+        self.holds.has_served(snapshot_id)
+            || self.current.is_some_and(|it| it.snapshot_id == Some(snapshot_id))
+    }
+
     /// Whether both have one definition and one schema, and keep the same versions for tags.
     pub(crate) fn is_read_like(&self, other: &Self) -> bool {
         let reading = |it: &Self| it.current.map(|entry| (entry.definition, entry.schema_id));

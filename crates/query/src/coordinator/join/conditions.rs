@@ -1,8 +1,8 @@
 //! Turns the tests of joined columns into tests of the searched table's keys.
 
 use itertools::Itertools;
+use lakepin_segment::filter::Predicate;
 use lakepin_segment::filter::bound::Condition;
-use lakepin_segment::filter::{Expression, Predicate};
 
 use super::Joins;
 use crate::coordinator::keys::KeyFinder;
@@ -72,12 +72,7 @@ impl Joins {
     ) -> Result<Condition> {
         let (table, is_listed) = (&self.tables[*table], !test.holds_for_nulls());
         let list = table.keys_where(finder, test.clone().is(is_listed)).await?.list;
-        let listed = match table.own_key[..] {
-            _ if list.count() == 0 => Condition::Constant(false),
-            [field] => Expression::column(field).listed(list),
-            _ => Condition::Tuples(table.own_key[..].into(), list),
-        };
-        Ok(listed.is(is_listed))
+        Ok(super::is_listed(&table.own_key, list).is(is_listed))
     }
 }
 

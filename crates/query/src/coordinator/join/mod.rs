@@ -7,13 +7,13 @@
 mod conditions;
 mod groups;
 mod rows;
+mod uniqueness;
 
 use lakepin_segment::filter::bound::{Condition, Join};
-use lakepin_segment::filter::{Predicate, Selected};
+use lakepin_segment::filter::{Expression, NamedList, Predicate, Selected};
 use tokio::time::Instant;
 
 use super::keys::{FoundKeys, KeyFinder};
-use super::plan::bad;
 use super::sides::{Side, without_side};
 use super::source::Source;
 use super::wide_schema::{JoinKey, WideSchema};
@@ -56,22 +56,20 @@ impl Joins {
         Ok(Self { tables: tables.into_iter().zip(&wide.keys).map(joined).collect(), wide })
     }
 
-    /// Refuses a table that has a key twice.
-    pub async fn check_keys(&self, finder: &KeyFinder<'_>) -> Result<()> {
-        for table in &self.tables {
-            let FoundKeys { rows, list, .. } =
-                table.keys_where(finder, Condition::Constant(true)).await?;
-            if rows > list.count() {
-                let cause = format!(
-                    "{} has {rows} rows for {} keys, and a join takes one row for each: remove the \
-                     others, or add a column to `on`",
-                    table.source.table.name,
-                    list.count()
-                );
-                return Err(bad(&format!("join.{}", table.alias), cause).into());
+    /// What to say instead of an `error` that takes an alias for a column.
+    pub fn explain(&self, error: QueryError) -> QueryError {
+        for Joined { alias, source, key, .. } in &self.tables {
+            if let Some((start, _)) = error.message.split_once(&format!(
+                "the index lacks the length and the nulls of `{alias}` itself"
+            )) {
+                let key = source.view.schema().name_by_field_id(key[0]).unwrap_or_default();
+                return error.code.because(format!(
+                    "{start}`{alias}` is a joined table: name one of its columns, such as \
+                     `{alias}.{key}`, which is null only where a row has no partner"
+                ));
             }
         }
-        Ok(())
+        error
     }
 }
 
@@ -104,6 +102,7 @@ impl Joined {
         Matching { filter: Some(filter), ..Matching::default() }
     }
 
+    /// A head that has lost a file is treated as the searched table's is.
     async fn recover(
         &self,
         source: &mut Source,
@@ -111,11 +110,27 @@ impl Joined {
         failure: Failure,
         deadline: Instant,
     ) -> Result<()> {
-        Ok(source.recover(node, failure, deadline).await.map_err(|error| self.refusal(error))?)
+        if source.is_bound || !failure.is_loss() {
+            return Ok(source
+                .recover(node, failure, deadline)
+                .await
+                .map_err(|it| self.refusal(it))?);
+        }
+        let error = self.refusal(source.refusal(failure));
+        Err(Failure::JoinLost(source.view.name.clone().into(), error))
     }
 
     fn refusal(&self, error: QueryError) -> QueryError {
         of_join(&self.alias, &self.source.table.name, error)
+    }
+}
+
+/// Holds for a row whose `key` is in a `list`.
+fn is_listed(key: &[i32], list: NamedList) -> Condition {
+    match key {
+        _ if list.count() == 0 => Condition::Constant(false),
+        [field] => Expression::column(*field).listed(list),
+        _ => Condition::Tuples(key.into(), list),
     }
 }
 

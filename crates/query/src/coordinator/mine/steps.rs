@@ -178,8 +178,10 @@ fn may_pass(failure: &Failure) -> bool {
         | Failure::NoRoom(_)
         | Failure::NotWarm
         | Failure::NoStore => true,
-        Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_) | Failure::Outgrown => {
-            false
-        }
+        Failure::Vanished(_)
+        | Failure::IndexLost(_)
+        | Failure::Corrupt(_)
+        | Failure::Outgrown
+        | Failure::JoinLost(..) => false,
     }
 }

@@ -31,6 +31,7 @@ use super::source::Source;
 use crate::api::{ErrorCode, QueryError, SearchRequest, Since};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
+use crate::mount::View;
 use crate::protocol::{Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors};
 
 pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
@@ -120,6 +121,11 @@ pub async fn narrow(
     };
     query.plan.matching.filter = Some(Predicate::both(query.plan.matching.filter.take(), are_new));
     Ok(())
+}
+
+/// Holds at least for the rows that one version has `now` and another lacked `then`, if both can be read.
+pub async fn in_changed_segments(now: &View, then: &View) -> Option<Condition> {
+    Some(among_rows(Changes::between(now, then, false).await.ok()?.by_segments()))
 }
 
 async fn check_ancestry(now: &Source, then: &Source) -> Result<()> {

@@ -128,7 +128,8 @@ impl FollowedTable {
             Resolution::Root(_) => return Ok(true),
             Resolution::Stranded => return Ok(false),
             Resolution::Expired => ErrorCode::SnapshotExpired.because(format!(
-                "{lost} before an indexer saw it, so nothing shows that the one descends from the other"
+                "{lost} before an indexer saw it, or the table was replaced, so nothing shows that the one \
+                 descends from the other"
             )),
             _ => self.state.borrow().behind(format!("{lost}, and is not recovered yet")),
         };
@@ -151,14 +152,11 @@ impl FollowedTable {
         }
     }
 
-    /// Waits for this node to serve another version than `version`: a little, or for as long as the
+    /// Waits for this node to serve another version than that of `root`: a little, or for as long as the
     /// table is known to have moved on.
-    pub async fn moves_on_from(&self, version: &Version, deadline: Instant) -> bool {
+    pub async fn moves_on_from(&self, root: ObjectRef, deadline: Instant) -> bool {
         let is_other = |state: &TableState| {
-            state
-                .served
-                .as_ref()
-                .is_some_and(|served| served.version.name.root != version.name.root)
+            state.served.as_ref().is_some_and(|served| served.version.name.root != root)
         };
         // An idle table may not be read for longer than that.
         let read_table = async {
@@ -178,7 +176,7 @@ impl FollowedTable {
             }
             let facts = &state.borrow().observation.facts;
             let is_coming = facts.indexer_error.is_none()
-                && (!facts.is_up_to_date() || facts.root != Some(version.name.root));
+                && (!facts.is_up_to_date() || facts.root != Some(root));
             if until == deadline || !is_coming {
                 return false;
             }

@@ -182,8 +182,13 @@ impl Versions {
     }
 
     /// If its `head` has grown too much, a chunk that holds that and the last chunks, and how many
-    /// chunks stay before it.
-    pub(crate) fn overflow(&self, head: &LogHead, table: &Table) -> Option<(StoredChunk, usize)> {
+    /// chunks stay before it. An expired snapshot's version stays in it while that `is_held`.
+    pub(crate) fn overflow(
+        &self,
+        head: &LogHead,
+        table: &Table,
+        is_held: impl Fn(i64) -> bool,
+    ) -> Option<(StoredChunk, usize)> {
         if head.recent.len() <= MAX_RECENT_ENTRIES
             && head.links.len().max(head.reigns.len()) + head.side_links.len() <= MAX_RECENT_LINKS
         {
@@ -206,7 +211,9 @@ impl Versions {
         // The snapshot may come back, and must not find the version that this one has replaced.
         let earlier = &self.chunks[..staying];
         let hides_another = |id| earlier.iter().any(|chunk| chunk.entries.contains_key(&id));
-        entries.retain(|&id, _| table.metadata.snapshot_by_id(id).is_some() || hides_another(id));
+        entries.retain(|&id, _| {
+            table.metadata.snapshot_by_id(id).is_some() || hides_another(id) || is_held(id)
+        });
         links.drain(..links.len().saturating_sub(MAX_LINKS));
         side_links.retain(|link| self.link(link.id).is_none());
         side_links.drain(..side_links.len().saturating_sub(MAX_LINKS));
