@@ -1,18 +1,15 @@
-# W793: recall under a filter for far rows falls with the table's size
+# W793: recall under a filter for far rows fell with the table's size
 
-**Found by** [a run on a billion rows in a fleet's order](../billion-in-a-fleets-order.md#the-run). The bug is open.
+**Found by** [a run on a billion rows in a fleet's order](../billion-in-a-fleets-order.md#the-run).
 
-**How it shows.** The kind `anti-correlated` has a vector, and a filter for the site that looks least like it.
+**How it showed.** The kind `anti-correlated` has a vector, and a filter for the site that looks least like it. Its recall was 0.991 at 72M rows, 0.980 at 360M, and 0.94 to 0.96 at 1.18 billion.
 
-| Table | Answers | Recall |
-|---|---|---|
-| 72M rows, episode after episode, in an earlier build | 100 | 0.991 |
-| 360M rows of 768 dimensions, likewise | 210 | 0.980 |
-| 1.18 billion rows in a fleet's order, idle | 730 | 0.958 |
-| The same during ingest and the loss of a zone | 78 | 0.941 |
+**Cause.** A stripe opens its groups in steps, best first, and stops once the last two steps have added almost nothing. A step was a share of all groups, whether they had a match or not.
+Under such a filter the best groups hold only a few stray matches, so two steps could add nothing for lack of any. A stripe then stopped after 300 of its 117,000 matching entries.
+A small table was safe, since its least work is most of its groups. That share falls with the size.
 
-The last figure is under the promise, though within its error of the one above. The trend passes under 0.95 within a few billion rows.
+**Fix.** A step lasts until it has also brought its share of the matching entries, and the least work is measured likewise. A filter that has nothing to do with the query, or that passes near rows, takes the same steps as before.
 
-**Cause.** It has not been traced, and no fix has been tried. [W791](W791-recall-of-prompts-falls-with-the-size.md) may be its twin, since all matching rows are far from such a query, as they are from a prompt.
+**Gain and cost.** In a model of 1.2 billion rows, that kind went from 0.975 to 0.991, for 3% more entries and cells. With the least work of a far larger table it went from 0.897 to 0.989, for 14% more entries.
 
-**Test.** None, since no small table shows it.
+**Test.** `near_groups_without_a_match_do_not_excuse_the_far_ones` in `crates/cells/tests/stopping.rs`.

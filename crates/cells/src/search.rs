@@ -41,10 +41,9 @@ impl ShardScan<'_> {
         for share in self.goal.steps() {
             self.groups_up_to(share);
             self.count();
-            if self.goal.is_met(share) {
+            if self.goal.is_met(share, self.sieve.scanned) {
                 return;
             }
-            self.goal.end_step();
         }
         self.rest();
     }

@@ -9,7 +9,7 @@ use lakepin_blocks::{ObjectId, Reads};
 use lakepin_cells::{
     CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
 };
-use lakepin_nearest::{CellListing, Inquiry};
+use lakepin_nearest::{CellListing, Inquiry, Rule};
 use lakepin_segment::filter::Key;
 use lakepin_segment::vector::{Approximate, Metric, Request, VectorPart};
 
@@ -20,6 +20,8 @@ const LABEL: i32 = 2;
 const HUBS: usize = 12;
 /// The axes after so many vary little.
 const MAIN_AXES: usize = 64;
+/// A sixth of the scenes lie below this on the first axis.
+const FAR_SITE: f32 = -1.0;
 
 fn near(rng: &mut Rng, point: &[f32], size: f32) -> Vec<f32> {
     let moved = |(axis, value): (usize, &f32)| {
@@ -35,6 +37,8 @@ fn scene(number: u64, width: usize) -> Vec<f32> {
 
 struct Fixture {
     centroids: Vec<Vec<f32>>,
+    /// The cells of the far site.
+    far: Vec<u32>,
     tree: Tree,
     /// What its shards take.
     bytes: u64,
@@ -46,12 +50,14 @@ struct Fixture {
 /// The second is long enough for principal axes.
 static FIXTURES: LazyLock<[Fixture; 2]> = LazyLock::new(|| [MAIN_AXES, 512].map(fixture));
 
-/// Every cell has the labels 0 and 1: the first in all its rows, and the second in one.
+/// Every cell has the labels 0 and 1: the first in all its rows, and the second in one. The far site has 2.
 fn fixture(width: usize) -> Fixture {
     let (rng, scenes) =
         (&mut Rng::with_seed(1), (0..SCENES).map(|it| scene(it, width)).collect_vec());
+    let mut far = Vec::new();
     let centroid = |cell: usize| {
         let scene = rng.choice(&scenes).unwrap();
+        far.extend((scene[0] < FAR_SITE).then_some(cell as u32));
         let mut point = near(rng, scene, if cell < HUBS { 0.3 } else { 0.8 });
         point[width - 1] = scene[width - 1] + if cell < HUBS { 6.0 } else { 0.0 };
         point
@@ -69,6 +75,7 @@ fn fixture(width: usize) -> Fixture {
     );
     source.add_label(LABEL, Key::Number(0), &all, 100 * CELLS as u64);
     source.add_label(LABEL, Key::Number(1), &all, CELLS as u64);
+    source.add_label(LABEL, Key::Number(2), &far, 100 * far.len() as u64);
     source.end_labels(LABEL, false);
     let reads = Reads::of_objects([]);
     let write = |sources: &[IncomingEntries]| {
@@ -79,10 +86,19 @@ fn fixture(width: usize) -> Fixture {
     let merged = write(&write(&[source]).into_iter().map(again).collect_vec());
     let bytes = merged.iter().map(|object| object.size()).sum();
     let shards = merged.into_iter().map(|object| Shard::open(&reads, object).unwrap()).collect();
-    Fixture { centroids, tree, bytes, reads, shards }
+    Fixture { centroids, far, tree, bytes, reads, shards }
 }
 
 fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<CellListing> {
+    list_for(Inquiry::of_cells(256), fixture, query, sql)
+}
+
+fn list_for(
+    inquiry: Inquiry,
+    fixture: &Fixture,
+    query: &[f32],
+    sql: Option<&str>,
+) -> Vec<CellListing> {
     let label = NestedField::optional(LABEL, "label", PrimitiveType::Long.into());
     let schema = Schema::builder().with_fields([Arc::new(label)]).build().unwrap();
     let query = Approximate { values: query.to_vec(), error: 0.0 };
@@ -98,7 +114,7 @@ fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<CellListing>
             exhaustive: false,
         },
         is_distinct: false,
-        inquiry: Inquiry::of_cells(256),
+        inquiry,
     };
     let Fixture { tree, reads, shards, .. } = fixture;
     let list = |(number, shard)| {
@@ -160,4 +176,23 @@ fn a_label_that_few_rows_of_each_cell_have_gets_a_longer_list() {
         |sql| list(&FIXTURES[0], &query, sql).iter().map(|it| it.cells.len()).sum::<usize>();
     let [all, full, thin] = [None, Some("label = 0"), Some("label = 1")].map(cells);
     assert!(full == all && thin > all * 3 / 2, "{all}, {full} and {thin}");
+}
+
+/// W793. As on a large table, the least work that the rule asks for is a small share of the groups.
+#[test]
+fn near_groups_without_a_match_do_not_excuse_the_far_ones() {
+    let (fixture, rng, mut listed) = (&FIXTURES[0], &mut Rng::with_seed(5), 0);
+    let rule = Rule { least_groups: 1.0, ..Rule::USUAL };
+    let near_scenes = (0..SCENES).map(|it| scene(it, MAIN_AXES)).filter(|it| it[0] > -FAR_SITE);
+    let queries = near_scenes.cycle().take(400).map(|it| near(rng, &it, 0.8));
+    for query in queries {
+        let distance = |cell: &u32| Metric::L2.distance(&query, &fixture.centroids[*cell as usize]);
+        let nearest = fixture.far.iter().map(|cell| (distance(cell), *cell));
+        let nearest = nearest.k_smallest_by(10, |a, b| a.0.total_cmp(&b.0));
+        let inquiry = Inquiry { rule, ..Inquiry::of_cells(64) };
+        let listings = list_for(inquiry, fixture, &query, Some("label = 2"));
+        let cells = listings.iter().flat_map(|it| &it.cells).map(|it| it.cell.cell).collect_vec();
+        listed += nearest.filter(|it| cells.contains(&it.1)).count();
+    }
+    assert!(listed >= 3_900, "{listed} of 4,000");
 }

@@ -12,6 +12,10 @@ const MOST_HITS_A_CELL: (f32, f32) = (2.0, 0.75);
 const RADIUS_DRIFT: f32 = 0.05;
 /// A stripe knows only its own cells, so it looks for its share of the hits and this much more.
 const STRIPE_MARGIN: f32 = 1.6;
+/// A step goes at least so many times as far as the last, which is the root of two within any rounding.
+const STEP: f32 = 1.41;
+/// A filter that has nothing to do with the query leaves the best groups at least this part of their share of its matches.
+const EVEN_MATCHES: f32 = 0.5;
 
 /// An entry that may be listed.
 #[derive(Clone, Copy)]
@@ -51,8 +55,11 @@ pub struct Outlook {
 /// Tells a stripe how many groups to open, and which entries to keep.
 pub struct Goal {
     rule: Rule,
-    /// The least share of the groups that is opened.
+    /// The entries that may match.
+    entries: usize,
+    /// The share of the work that is done at least, and that at which the last step ended.
     least_share: f32,
+    ended_share: f32,
     /// This stripe's share of the cells that were asked for, and how many it lists at least.
     asked_cells: usize,
     least_cells: usize,
@@ -87,6 +94,8 @@ impl Goal {
         let thin = (cells as f32 * thinness).min(rule.longest_thin_list);
         Self {
             rule,
+            entries,
+            ended_share: 0.0,
             least_share: (rule.least_groups / (groups as f32 * stripes as f32).sqrt())
                 .max(rule.least_entries * asked_cells / entries as f32),
             asked_cells: asked_cells as usize,
@@ -167,22 +176,27 @@ impl Goal {
         (self.step_starts, self.counted, self.kept) = ([early, before], all, all);
     }
 
-    /// Begins the next step. What the last one found must have been counted.
-    pub fn end_step(&mut self) {
-        self.step_starts = [self.step_starts[1], self.counted];
-        self.tally.iter_mut().for_each(KeyHistogram::end_step);
-    }
-
-    /// Whether this `share` of the groups has held enough, and the last two steps have added almost nothing.
-    pub fn is_met(&self, share: f32) -> bool {
+    /// Whether this `share` of the groups has held enough, and the last two steps have added almost nothing. Those
+    /// groups had so many `entries` that may match, and what was found among them must have been counted.
+    ///
+    /// Groups without a match say nothing of later ones, and the best have hardly any if a filter passes only far
+    /// rows. So a step lasts until it has also brought its share of the matches.
+    pub fn is_met(&mut self, share: f32, entries: usize) -> bool {
+        let share = share.min(entries as f32 / (EVEN_MATCHES * self.entries as f32));
+        if share < STEP * self.ended_share {
+            return false;
+        }
         let witnesses = self.asked_cells as f32 / GROWTH as f32;
         let is_calm = |tally: &KeyHistogram| {
             tally.late_hits() <= self.rule.late_hits
                 && tally.late_among(witnesses) <= self.rule.late_cells
         };
-        share >= self.least_share
+        let is_met = share >= self.least_share
             && self.counted >= self.least_cells
-            && self.tally.as_ref().is_some_and(is_calm)
+            && self.tally.as_ref().is_some_and(is_calm);
+        (self.ended_share, self.step_starts) = (share, [self.step_starts[1], self.counted]);
+        self.tally.iter_mut().for_each(KeyHistogram::end_step);
+        is_met
     }
 
     /// The key at which the last hit is likely to lie, unless too few cells were found to hold it.
