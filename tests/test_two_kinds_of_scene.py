@@ -4,7 +4,6 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from harness import eventually, vectors
-from harness.known_bugs import known_bug
 from harness.recall import Ask, ExactSearch, unit
 
 pytestmark = pytest.mark.apart
@@ -102,5 +101,4 @@ def test_glimpses_beside_an_arm_that_moves_in_view(lake, service):
 
     asks = map(in_other_scenes, rng.integers(len(views), size=QUERIES))
     recall = mean_recall(lake, service, "arms", values, scene, asks)
-    with known_bug("W811", "^AssertionError"):
-        assert recall >= 0.95
+    assert recall >= 0.95

@@ -1,18 +1,13 @@
-# W811: glimpses are missed where an arm moves in view
+# W811: glimpses were missed where an arm moves in view
 
-**Found by** a model tester, who checked the fix of [W781](W781-glimpses-among-two-kinds-of-scene.md). The bug is open, and the code before that fix has it too.
+**Found by** a model tester, who checked the fix of [W781](W781-glimpses-among-two-kinds-of-scene.md). Release 0.6.0 has it too.
 
-**How it shows.** Eight stations have a smooth motion of rank six in every episode, as of an arm. In 0.5 to 1% of the episodes, another station fills a quarter of the view for about eight frames. A search is like frames of one station, with a filter for the others. Each figure is of 100 queries.
+**How it showed.** Eight stations have a smooth motion of rank six in every episode, as of an arm. In 0.5 to 1% of the episodes, another station fills a quarter of the view for about eight frames.
+A search like five frames of one station, with a filter for the others, had a recall of 0.87 to 0.95. In the corpus it was 0.83 at 512 dimensions.
 
-| Rows of 128 dimensions | Five examples | One example |
-|---|---|---|
-| 3M, on two seeds | 0.872 and 0.922 | 0.945 and 0.973 |
-| 1.5M, on three seeds | 0.929 to 0.955 | 0.973 to 0.986 |
-| 1.5M without the arm | 0.992 | |
+**Cause.** Nearly all these searches take the closer look, which ranks cells by the means of their stretches. The arm makes stretches wide, so a glimpse fits into one and hardly moves its mean.
+Its cell ranked between 1,100th and 6,300th of 18,000. The look ended by a curve that it fitted to the first thousand cells, and those often held no glimpse at all.
 
-**Likely cause.** The arm's motion makes up most of each mark, so a glimpse's lean is not beyond chance in `marks/leaning.rs`. This comes from reading the code. No fix has been tried.
+**Fix.** The look ends with all cells whose stretches are wide enough to hide a hit. [Another entry](../what-a-stretch-may-hide.md) has the options and the cost. Stored indexes need no rebuild.
 
-**In the corpus,** the table `arm-views` has 0.922 to 0.977 on six seeds. Every such search takes the closer look there, and ends it too early. On the worst seed, `missed_in_cells=0.003` gives 0.975 for 2,450 cells
-in place of 1,422, and `looked_cells=4096` gives 0.990 for 4,311. Either would make many other searches dearer, so neither was taken.
-
-**Tests.** `faint_glimpses_where_an_arm_moves` in `crates/corpus/tests/small.rs` is strictly expected to fail. `test_glimpses_beside_an_arm_that_moves_in_view` in `tests/test_two_kinds_of_scene.py` expects the bug. Two runs had 0.905.
+**Tests.** `faint_glimpses_where_an_arm_moves` in `crates/corpus/tests/small.rs`, which had 0.922 before, and `test_glimpses_beside_an_arm_that_moves_in_view` in `tests/test_two_kinds_of_scene.py`, which had 0.905.

@@ -74,8 +74,8 @@ fn a_closer_look_keeps_tight_cells() {
 /// W94. Without the closer look, these go through long lists and miss hits from a million rows on.
 #[test]
 fn rows_that_lean_towards_the_centre() {
-    hold("short-exposure:l2", "^table's mean", (106_000, 880, 4.4));
-    hold("short-flicker", "^table's mean", (69_000, 570, 4.4));
+    hold("short-exposure:l2", "^table's mean", (106_000, 880, 5.1));
+    hold("short-flicker", "^table's mean", (69_000, 570, 5.1));
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn tight_cells_behind_wide_ones() {
 #[test]
 fn the_same_where_segments_rank_their_own_cells() {
     let flags = "--rows=500000 --seed=103 --queries=30 --ranker=cheapest --stripes=2";
-    hold_with(flags, "common-mean:l2:commits", "^random direction$", (174_000, 1680, 4.4));
+    hold_with(flags, "common-mean:l2:commits", "^random direction$", (205_000, 1680, 5.5));
 }
 
 /// W114.
@@ -116,7 +116,7 @@ fn a_mean_of_rows_near_a_cell_of_unrelated_ones() {
 #[test]
 fn faint_things_in_wide_stretches() {
     let flags = "--rows=500000 --seed=202 --queries=20 --ranker=cheapest";
-    hold_with(flags, "concepts:dot:shuffled", "^rare: prompt$", (900_000, 14_300, 6.2));
+    hold_with(flags, "concepts:dot:shuffled", "^rare: prompt$", (1_010_000, 14_300, 6.8));
 }
 
 /// W117.
@@ -158,28 +158,28 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (319_000, 2430, 5.6));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (430_000, 3080, 6.5));
 }
 
 /// W143.
 #[test]
 fn episodes_that_start_alike() {
     let flags = "--rows=1000000 --seed=302 --queries=40";
-    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (465_000, 3900, 5.2));
+    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (699_000, 5980, 6.3));
 }
 
 /// H452. By this rule, as on a very large table, the first spread seldom refutes the curve alone.
 #[test]
 fn a_larger_spread_refutes_the_curve_where_one_cell_may_not() {
     let flags = "--rows=1000000 --seed=302 --queries=40 --rule=vain_spreads=1e-8";
-    hold_with(flags, "resets", "^new$", (430_000, 3720, 5.8));
+    hold_with(flags, "resets", "^new$", (603_000, 5140, 6.9));
 }
 
 /// W580. The segments are so many that no look is taken for saving time.
 #[test]
 fn faint_glimpses_where_the_closer_look_is_dear() {
     let flags = "--rows=3000000 --segment-rows=1000 --seed=8103 --queries=60 --ranker=cheapest";
-    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (800_000, 5060, 6.3));
+    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (1_060_000, 6450, 6.9));
 }
 
 /// H456.
@@ -193,7 +193,7 @@ fn leans_that_chance_supplies_cause_no_closer_look() {
 #[test]
 fn blurred_frames_of_other_scenes() {
     let flags = "--rows=1000000 --seed=303 --queries=40 --ranker=cheapest";
-    hold_with(flags, "blurs", "station", (100_000, 800, 5.8));
+    hold_with(flags, "blurs", "station", (115_000, 800, 5.8));
 }
 
 /// W601. Of the inward marks, a search first reads the share that it would on a table of 300M rows.
@@ -225,20 +225,18 @@ fn rows_that_lean_towards_the_other_kind_of_scene() {
     hold_with(flags, "rare-homes-3:l2:looks=lit", "^like, other kind$", (38_000, 135, 7.6));
 }
 
-/// W811 is open. The limits are those of scanning every cell, until a fix sets its own.
+/// W811.
 #[test]
-#[should_panic(expected = "has a recall of")]
 fn faint_glimpses_where_an_arm_moves() {
     let flags = "--rows=1500000 --segment-rows=40000 --seed=3 --queries=60 --ranker=cheapest";
-    hold_with(flags, "arm-views", "^like five", (1_500_000, 14_000, 5.0));
+    hold_with(flags, "arm-views", "^like five", (613_000, 3690, 5.6));
 }
 
-/// W812 is open, and so has such limits too.
+/// W812.
 #[test]
-#[should_panic(expected = "has a recall of")]
 fn a_closer_look_from_a_far_kind_of_scene() {
     let flags = "--rows=300000 --seed=98102 --queries=100 --ranker=segments";
-    hold_with(flags, "few-views:looks=far", "^like, other kind$", (300_000, 3800, 5.0));
+    hold_with(flags, "few-views:looks=far", "^like, other kind$", (138_000, 1470, 2.7));
 }
 
 /// W191.
@@ -299,6 +297,6 @@ fn real_frames() {
 fn prompts_on_real_frames() {
     if has("LAKEPIN_TEST_DATA") && has("LAKEPIN_TEST_RESNET") {
         hold("real", "^class", (52_000, 680, 3.4));
-        hold("blends:256", "^class", (153_000, 2160, 6.0));
+        hold("blends:256", "^class", (169_000, 2370, 6.6));
     }
 }

@@ -88,6 +88,11 @@ impl Coverage {
         SearchedSize { segments: self.covered.len(), rows: self.covered_rows }
     }
 
+    /// The share of the rows that the directory lacks.
+    pub(crate) fn uncovered_share(&self) -> f64 {
+        (self.rows - self.covered_rows) as f64 / self.rows.max(1) as f64
+    }
+
     /// Whether an ordinary search should begin in the directory.
     pub fn favours_directory(&self) -> bool {
         self.size().favours_directory(self.directory_rows)

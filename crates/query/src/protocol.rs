@@ -205,7 +205,10 @@ impl Step {
         let SegmentTask::Nearest {
             field,
             ref request,
-            round: ref whole @ (ScanRound::Scan { .. } | ScanRound::Look { .. }),
+            round:
+                ref whole @ (ScanRound::Scan { .. }
+                | ScanRound::Look { .. }
+                | ScanRound::ScanHidden { .. }),
             ref distinct_by,
             if_warm,
             ref ahead,
@@ -333,7 +336,10 @@ impl SegmentTask {
             Self::Example { .. } => "example",
             Self::Prefetch { .. } => "prefetch",
             Self::Statistics { .. } => "statistics",
-            Self::Nearest { round: ScanRound::Scan { .. } | ScanRound::ScanAll, .. } => "scan",
+            Self::Nearest {
+                round: ScanRound::Scan { .. } | ScanRound::ScanHidden { .. } | ScanRound::ScanAll,
+                ..
+            } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",
             Self::Mine(_) => "mine",

@@ -276,7 +276,7 @@ fn was_looked_at_closely(outcome: &Outcome) -> bool {
             *is_close && cells.contains(&outcome.candidates[0].cell)
         }
         ScanRound::ScanAll => true,
-        ScanRound::Rank { .. } => false,
+        ScanRound::Rank { .. } | ScanRound::ScanHidden { .. } => false,
         ScanRound::Look { except, .. } => except.contains(&outcome.candidates[0].cell),
     })
 }

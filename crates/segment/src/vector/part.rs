@@ -103,6 +103,9 @@ pub(super) struct CellFacts {
 }
 
 /// The centroids at one bit a value, which is little enough to scan for every query.
+///
+/// Signs err at random only for a vector that owes nothing to their axes. The centre is a median along the stored axes,
+/// and centroids are rounded along them. So these are the signs after a further [turn](Rotation::turn).
 #[derive(Debug)]
 pub(super) struct Sketch {
     pub signs: Vec<u8>,
@@ -208,6 +211,7 @@ impl VectorPart {
             add_bytes(&mut centroid, &header.centroids[index * width..][..width], cell.step);
             let from_centre = 2.0 * dot(&centroid, &header.centre) + dot(&centroid, &centroid);
             sketch.norms.push((centre_length.powi(2) + from_centre).max(0.0).sqrt() as f32);
+            Rotation::new(width).turn(&mut centroid);
             codes::encode_coarse(&mut centroid, &mut code);
             sketch.signs.extend(&code[..width / 8]);
             sketch.lengths.push(Coarse::of(&code).radius);

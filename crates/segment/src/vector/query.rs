@@ -344,9 +344,9 @@ impl<'a> SegmentsQuery<'a> {
         if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
     }
 
-    /// How far its own error may move a distance.
-    pub fn key_error(&self) -> f64 {
-        self.error
+    /// The key that a hit must reach. Its own error may move a distance, and so is added.
+    pub fn ceiling_key(&self) -> f64 {
+        self.key(self.request.ceiling / self.published(1.0)) + self.error
     }
 
     /// How far it may have been moved from its kin in a `target`, in this `unit`.

@@ -19,7 +19,9 @@ use super::VectorPart;
 use super::codes::coarse_bytes;
 use super::entries::{self, Lifts};
 use super::floats::quantise;
-use super::query::{RankableScope, SegmentsQuery};
+use super::part::Cell;
+use super::query::{Pivot, RankableScope, SegmentsQuery};
+use super::rotation::Rotation;
 use super::rounds::CellId;
 use super::signs::WIDE_SIGN_DEVIATIONS;
 use super::simd::{FlatRows, masked_sums, vectorised};
@@ -86,7 +88,7 @@ pub(super) struct MatchingCells<'a> {
     /// About how many matches those hold.
     matches: u32,
     /// Present if the cells are ranked by their entries.
-    pub lifts: Option<Lifts>,
+    lifts: Option<Lifts>,
 }
 
 impl<'a> MatchingCells<'a> {
@@ -107,18 +109,11 @@ impl<'a> MatchingCells<'a> {
     pub fn keep_possible(&mut self, query: &SegmentsQuery, scanned: &[CellId]) {
         let scorer = Scorer { hoped_cosine: 1.0, ..Scorer::new(query) };
         let floors = scorer.floors(query, std::slice::from_ref(self)).of_keys;
-        let ceiling = query.key(query.request.ceiling / query.published(1.0)) + query.key_error();
+        let ceiling = query.ceiling_key();
         let mut scanned = scanned.iter().map(|id| id.cell).peekable();
-        let (target, stored) = (self.target, &self.target.part.header.cells);
-        // The signs of a centroid whose rounding outweighs its radius may not err at random.
-        let reaches_by_bytes = |cell: u32| {
-            let stored = &stored[cell as usize];
-            f64::from(stored.inner) < stored.blur(query.width)
-                && query.key(query.nearest(query.pivot(target, cell), stored.outer)) <= ceiling
-        };
         let cells = floors.iter().enumerate().filter_map(|(at, floor)| {
             let cell = self.cells.as_ref().map_or(at as u32, |cells| cells[at]);
-            (f64::from(*floor) <= ceiling || reaches_by_bytes(cell)).then_some(cell)
+            (f64::from(*floor) <= ceiling).then_some(cell)
         });
         let cells = cells.filter(|&cell| {
             while scanned.next_if(|it| *it < cell).is_some() {}
@@ -135,6 +130,32 @@ impl<'a> MatchingCells<'a> {
         let cells: Cow<[u32]> = self.cells.as_deref().map_or_else(all, Cow::Borrowed);
         let lifts = Some(entries::lifts(reads, self.target, query.is_dot, &cells)?);
         Ok(Self { lifts, ..self })
+    }
+
+    /// How many stretches were scored for them.
+    pub fn stretches(&self) -> u64 {
+        self.lifts.as_ref().map_or(0, |it| it.scored)
+    }
+
+    /// The best score that is hoped of the one `at` some place, which has this `pivot`.
+    #[inline]
+    fn hope(&self, query: &SegmentsQuery, at: usize, stored: &Cell, pivot: Pivot) -> f64 {
+        let Some(Lifts { gains, radii, .. }) = &self.lifts else {
+            return query.hope(pivot, [stored.inner, stored.outer]);
+        };
+        let unit = f64::from(self.target.part.typical_length);
+        let unit = unit * if query.is_dot { query.length } else { unit };
+        query.hope(pivot, [0.0, radii[at]]) - f64::from(gains[at]) * unit
+    }
+
+    /// Those whose hopes reach the request's ceiling.
+    pub fn hopeful(&self, query: &SegmentsQuery) -> impl Iterator<Item = CellId> {
+        let (target, ceiling) = (self.target, query.ceiling_key());
+        let is_hopeful = move |(at, CellId { cell, .. }): &(usize, CellId)| {
+            let stored = &target.part.facts[*cell as usize].stored;
+            query.key(self.hope(query, *at, stored, query.pivot(target, *cell))) <= ceiling
+        };
+        self.cells().enumerate().filter(is_hopeful).map(|(_, cell)| cell)
     }
 
     pub fn effort(&self) -> Effort {
@@ -277,28 +298,20 @@ fn add_keys(
         first = end;
     }
     const AHEAD: usize = 8;
-    for (index, &(MatchingCells { target, lifts, .. }, at, cell, own)) in cells.iter().enumerate() {
-        let floor = floors.of_keys[own];
+    for (index, &(listed, at, cell, own)) in cells.iter().enumerate() {
+        let (MatchingCells { target, lifts, .. }, floor) = (listed, floors.of_keys[own]);
         cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
         let (pivot, stored) = (query.pivot(target, cell), &target.part.facts[cell as usize].stored);
         if !query.is_dot && pivot.arm_length < stored.blur(query.width) {
             best.blurred.push(target.cell_id(cell));
             continue;
         }
-        // Entries show where a cell's rows lie, so its key then stands for those that are kin too.
+        // A closer look ends with all cells whose stretches may hide a hit, so it needs no kin keys.
         let kin_key = lifts.is_none().then(|| query.kin_key(target, cell, pivot));
         if let Some(kin_key) = kin_key.filter(|key| *key < f64::INFINITY) {
             best.surrounding.push((kin_key.max(floor.into()), target.cell_id(cell)));
         }
-        let hope = match lifts {
-            None => query.hope(pivot, [stored.inner, stored.outer]),
-            Some(Lifts { gains, radii, .. }) => {
-                let unit = f64::from(target.part.typical_length);
-                let unit = unit * if query.is_dot { query.length } else { unit };
-                query.hope(pivot, [0.0, radii[at]]) - f64::from(gains[at]) * unit
-            }
-        };
-        let key = query.key(hope).max(floor.into());
+        let key = query.key(listed.hope(query, at, stored, pivot)).max(floor.into());
         let plain = query.key(pivot.score(query.is_dot, stored.typical.into(), 0.0));
         let plain = (plain as f32).max(floors.of_plains[own]);
         if key <= ends.key || plain <= ends.plain {
@@ -371,7 +384,9 @@ impl Scorer {
     }
 
     fn terms(&mut self, query: &SegmentsQuery, target: &RankableScope) -> FloorFactors {
-        let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
+        let mut turned = target.arm.clone();
+        Rotation::new(query.width).turn(&mut turned);
+        let (arm, typical) = (quantise(&turned, &mut self.bytes), target.part.typical_length);
         let unit =
             (if self.is_dot { typical } else { typical + target.arm_length as f32 }).max(1e-35);
         let arm_unit = if self.is_dot { target.arm_length.max(1e-300) } else { unit.into() };

@@ -51,9 +51,14 @@ impl Rotation {
     pub fn apply(&self, vector: &[f32], scale: f64, rotated: &mut [f32]) {
         scale_into(vector, scale * SHRINK, rotated);
         rotated[vector.len()..].fill(0.0);
+        self.turn(rotated);
+    }
+
+    /// Rotates some `values` of the full width where they are.
+    pub fn turn(&self, values: &mut [f32]) {
         for (round, factors) in self.factors.chunks(self.span).enumerate() {
-            hadamard_of_products(self.part_for(round, rotated), factors);
-            self.mix_halves(rotated);
+            hadamard_of_products(self.part_for(round, values), factors);
+            self.mix_halves(values);
         }
     }
 

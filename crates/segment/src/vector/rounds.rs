@@ -103,6 +103,13 @@ pub enum ScanRound {
         /// The cells beyond this key are many, and hold few hits. So their signs rule out as much as for a near query.
         late_key: f64,
     },
+    /// The end of a closer look: the best rows of all cells whose stretches may hide a hit.
+    ScanHidden {
+        /// That with which a row may lean from its stretch's mean towards the query.
+        cosine: f64,
+        /// The cells that are scanned already, in ascending order.
+        except: Vec<CellId>,
+    },
     /// The best rows of all cells.
     ScanAll,
 }
@@ -119,14 +126,15 @@ impl ScanRound {
         match self {
             Self::Rank { cells, .. } => *cells <= SHORT_CELLS,
             Self::Scan { cells, .. } => cells.len() <= SHORT_CELLS,
-            Self::Look { .. } | Self::ScanAll => false,
+            Self::Look { .. } | Self::ScanHidden { .. } | Self::ScanAll => false,
         }
     }
 
     /// The cells that it names, in ascending order.
     pub fn cells(&self) -> &[CellId] {
         match self {
-            Self::Scan { cells, .. } | Self::Look { except: cells, .. } => cells,
+            Self::Scan { cells, .. } => cells,
+            Self::Look { except, .. } | Self::ScanHidden { except, .. } => except,
             Self::Rank { .. } | Self::ScanAll => &[],
         }
     }
@@ -151,6 +159,9 @@ impl ScanRound {
             }
             Self::Look { cells, quick_bytes_a_row, ref except } => {
                 Self::Look { cells, quick_bytes_a_row, except: own(except) }
+            }
+            Self::ScanHidden { cosine, ref except } => {
+                Self::ScanHidden { cosine, except: own(except) }
             }
             Self::Rank { .. } | Self::ScanAll => self.clone(),
         }

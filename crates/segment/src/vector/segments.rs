@@ -65,6 +65,17 @@ impl Segments<'_> {
                 let query = SegmentsQuery::new(reads, request, self, 0..self.scopes.len())?;
                 query.targets.iter().flat_map(RankableScope::matching_cells).collect()
             }
+            &ScanRound::ScanHidden { cosine, ref except } => {
+                let mut query = SegmentsQuery::new(reads, request, self, 0..self.scopes.len())?;
+                query.hoped_cosine = cosine;
+                let listed = all(query.targets.iter().map(|target| {
+                    let mut listed = ranking::MatchingCells::of(target);
+                    listed.keep_possible(&query, CellId::of_segment(except, target.segment));
+                    listed.by_entries(reads, &query)
+                }))?;
+                found.scored.stretches = listed.iter().map(|it| it.stretches()).sum();
+                listed.iter().flat_map(|it| it.hopeful(&query)).collect()
+            }
             &ScanRound::Rank { cells, quick_bytes_a_row }
             | &ScanRound::Look { cells, quick_bytes_a_row, .. } => {
                 let by_entries = matches!(round, ScanRound::Look { .. });
@@ -93,8 +104,7 @@ impl Segments<'_> {
                 if by_entries {
                     open = all(open.into_iter().map(|listed| listed.by_entries(reads, &query)))?;
                 }
-                found.scored.stretches =
-                    open.iter().flat_map(|it| &it.lifts).map(|it| it.scored).sum();
+                found.scored.stretches = open.iter().map(|it| it.stretches()).sum();
                 let best = ranking::best_cells(&query, &open, cells);
                 (found.ranked, found.surrounding) = (best.ranked, best.surrounding);
                 quick.extend(best.blurred);
