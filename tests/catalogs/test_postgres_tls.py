@@ -11,7 +11,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -414,13 +414,16 @@ def test_only_a_fit_root_ends_a_chain(database, root, days, middle, trusted, is_
     ("curve", "digest", "middle"),
     [
         ("P-521", "sha256", CA),
+        ("P-521", "sha512", CA),
         ("P-384", "sha512", CA),
+        ("P-256", "sha512", CA),
         ("P-256", "sha256", f"{CA}\ncertificatePolicies=critical,1.2.3.4"),
     ],
 )
 def test_an_intermediate_beside_its_root_may_use_what_only_libpq_knows(
     database, curve, digest, middle
 ):
+    """H166."""
     folder = database.folder
     key = f"-newkey ec -pkeyopt ec_paramgen_curve:{curve} -nodes -keyout top.key"
     openssl(folder, f"req -x509 {key} -subj /CN=top -out top.crt")
@@ -434,5 +437,11 @@ def test_an_intermediate_beside_its_root_may_use_what_only_libpq_knows(
         issuing(folder, own := uuid.uuid4().hex, "localhost", by="sub")
         database.serve(own)
         assert not is_refused_by_libpq(database.uri("verify-full", rootcert="bundle.crt"))
-        with known_bug("H166", "invalid peer certificate"):
-            assert database.refusal("verify-full", rootcert="bundle.crt") == ""
+        assert database.refusal("verify-full", rootcert="bundle.crt") == ""
+    # Another root of that name has signed nothing.
+    openssl(folder, f"req -x509 {key} -subj /CN=top -out top.crt")
+    (folder / "bundle.crt").write_text((folder / "top.crt").read_text() + both[1])
+    for issuing in issue_version_3, issue:
+        issuing(folder, own := uuid.uuid4().hex, "localhost", by="sub")
+        database.serve(own)
+        assert "certificate" in database.refusal("verify-full", rootcert="bundle.crt")

@@ -110,6 +110,13 @@ impl<'a> Certificate<'a> {
         Ok(self.extensions()?.iter().any(is_unknown))
     }
 
+    /// Whether it has a critical extension that libpq knows and ignores, such as a policy.
+    pub fn has_ignored_demands(&self) -> der::Result<bool> {
+        let is_ignored =
+            |it: &Vec<&[u8]>| matches!(it[..], [name, TRUE, _] if IGNORED.contains(&name));
+        Ok(self.extensions()?.iter().any(is_ignored))
+    }
+
     /// The parts of each.
     fn extensions(&self) -> der::Result<Vec<Vec<&'a [u8]>>> {
         let list = self.extensions.map(|field| parts_of(AnyRef::from_der(field)?.value()));

@@ -2,6 +2,7 @@
 
 mod certificate;
 mod child;
+mod curves;
 mod deputy;
 mod dialects;
 mod holder;

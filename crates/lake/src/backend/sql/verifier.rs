@@ -1,7 +1,7 @@
 //! Checks a PostgreSQL server's certificate as `sslmode` asks, also if it is of X.509 version 1.
 //!
-//! Later versions are left to `webpki`, unless they are pinned or are authorities. Version 1 has no
-//! extensions, so all there is to check is its dates, its issuers and its common name.
+//! Later versions are left to `webpki`, unless they are pinned, are authorities or have a critical policy in
+//! their chain. Version 1 has no extensions, so all there is to check is its dates, its issuers and its common name.
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +23,7 @@ use tokio_rustls::rustls::{
 use webpki::{RawPublicKeyEntity, anchor_from_trusted_cert};
 
 use super::certificate::Certificate;
+use super::curves::with_other_curves;
 
 /// As in `webpki`.
 const MOST_INTERMEDIATES: usize = 6;
@@ -80,7 +81,7 @@ impl Verifier {
         authorities: Option<Vec<CertificateDer<'static>>>,
         provider: &Arc<CryptoProvider>,
     ) -> io::Result<Self> {
-        let algorithms = provider.signature_verification_algorithms;
+        let algorithms = with_other_curves(provider.signature_verification_algorithms);
         let checks_name = match mode {
             PgSslMode::VerifyFull => true,
             PgSslMode::VerifyCa => false,
@@ -98,7 +99,9 @@ impl Verifier {
         let (intermediates, roots): (Vec<_>, Vec<_>) =
             trusted.into_iter().partition(is_intermediate);
         let authorities = authorities.map(|_| roots.clone()).unwrap_or_default();
-        let provider = provider.clone();
+        let provider = CryptoProvider::clone(provider);
+        let provider =
+            CryptoProvider { signature_verification_algorithms: algorithms, ..provider }.into();
         let trust =
             Trust { authorities, of_later_versions: roots, intermediates, provider, checks_name };
         Ok(Self { trust: Some(trust), algorithms })
@@ -176,8 +179,12 @@ impl ServerCertVerifier for Verifier {
         }
         let is_pinned =
             certificate.subject == certificate.issuer && trust.authorities.contains(der);
-        // `webpki` takes no authority for a server, and `openssl req -x509` makes one by default.
-        let is_vouched_for = certificate.is_authority() == Ok(true)
+        let has_policy =
+            |der: &CertificateDer| parse(der).is_ok_and(|it| it.has_ignored_demands() == Ok(true));
+        let has_only_policies = (has_policy(der) || chain.iter().any(has_policy))
+            && certificate.has_unknown_demands() == Ok(false);
+        // `webpki` takes no critical policy, nor an authority for a server, which `openssl req -x509` makes by default.
+        let is_vouched_for = (certificate.is_authority() == Ok(true) || has_only_policies)
             && self.is_issued_by_one_of(&trust.authorities, (&certificate, chain), now);
         let outcome = match is_pinned || is_vouched_for {
             true => verify_pinned_certificate(der, host, now),
