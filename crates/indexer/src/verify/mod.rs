@@ -40,9 +40,9 @@ pub async fn verify_part(
     progress: &(dyn Fn(usize, usize) + Sync),
 ) -> Result<Verification> {
     let reader = VersionReader::new(index, version.snapshot_id);
-    match Versions::load(&index.state, &index.store).await {
-        Err(error) if error.is_loss() => reader.problem(error.to_string()),
-        loaded => drop(loaded?),
+    for chunk in Versions::lost_chunks(&index.state, &index.store).await? {
+        let fault = format!("{} of the log of versions is lost or corrupt", chunk.id);
+        reader.report_damage(chunk.id, fault).await;
     }
     if let Some(reads) = reader.read([version.root]).await? {
         let root: Root = reads.header(version.root)?;

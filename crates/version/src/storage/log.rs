@@ -35,6 +35,13 @@ impl Versions {
         Ok(remembered(state, store, in_parallel(state.log.chunks().map(attempt).collect()).await?))
     }
 
+    /// The chunks of the log that are lost or corrupt.
+    pub async fn lost_chunks(state: &IndexState, store: &IndexStore) -> Result<Vec<ObjectRef>> {
+        let mut left = state.clone();
+        Self::load_what_is_left(&mut left, store).await?;
+        Ok(state.log.chunks().filter(|chunk| !left.log.chunks().contains(chunk)).collect())
+    }
+
     /// Reads the log, and takes the chunks that are lost out of `state`. The snapshots whose versions
     /// they held then lack one, until the indexer builds it again.
     pub async fn load_what_is_left(state: &mut IndexState, store: &IndexStore) -> Result<Self> {
