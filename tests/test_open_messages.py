@@ -13,18 +13,6 @@ def lake(tmp_path):
         yield lake
 
 
-def test_a_closed_table_hides_no_orphan(lake):
-    for name in ["db.gone", "db.closed"]:
-        lake.create_table(name, pa.table({"id": [1]}))
-    lake.lakepin("index", "create", "db.gone", "--filter=id")
-    lake.create_table("db.kept", pa.table({"id": [1]}))
-    lake.catalog.drop_table("db.gone")
-    assert "db.gone" in lake.lakepin("index", "orphans").stdout
-    lake.store("faults", [{"fault": "forbidden", "key": "/closed/"}])
-    with known_bug("B762", "^AssertionError"):
-        assert "db.gone" in lake.lakepin("index", "orphans", check=False).stdout
-
-
 def test_keys_for_a_tables_folder_are_not_used_beside_it(lake):
     table = lake.create_table("db.frames", pa.table({"id": [1]}))
     lake.store("faults", [{"fault": "forbidden", "client": "vended", "key": "frames_index"}])

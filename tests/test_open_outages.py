@@ -1,7 +1,6 @@
 """Open bugs that make queries fail, wait or cost too much."""
 
 import os
-import re
 import time
 
 import pytest
@@ -10,7 +9,6 @@ from harness import Lake, Service, eventually, known_bug
 from harness.job import behind_rest
 from harness.lake import s3_settings
 from harness.small import indexed, refusal, rows, stop_indexer
-from pyiceberg.exceptions import ForbiddenError
 
 
 @pytest.fixture
@@ -114,24 +112,6 @@ def test_skipped_upserts_cost_the_same_however_many_came_before(lake):
     few, many = requests_a_snapshot("db.few", 10), requests_a_snapshot("db.many", 50)
     with known_bug("H637", "^AssertionError"):
         assert many < 1.5 * few
-
-
-def test_a_closed_table_under_its_old_name_does_not_stop_a_renamed_one(lake):
-    with behind_rest(lake) as rest:
-        table = lake.create_table("db.frames", rows([1]))
-        lake.lakepin("index", "create", "db.frames", "--filter=id")
-        lake.catalog.rename_table(table.name(), "db.archive")
-        lake.create_table("db.frames", rows([2]))
-        answer = rest.answer
-
-        def closed(method, target, *others):
-            if re.search(r"/tables/frames\b", target):
-                raise ForbiddenError("not yours")
-            return answer(method, target, *others)
-
-        rest.answer = closed
-        with known_bug("H760", "not yours"):
-            lake.lakepin("index", "bind", "db.archive")
 
 
 def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):

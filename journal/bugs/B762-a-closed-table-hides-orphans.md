@@ -1,9 +1,14 @@
-# B762: a closed table hides the orphans of others
+# B762: a closed table hid the orphans of others
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** One table or `_lakepin` folder that lakepin may not read makes `index orphans` fail, and `doctor` omit the orphans.
+**How it showed.** One table or `_lakepin` folder that lakepin may not read made `index orphans` fail, and `doctor` omit the orphans.
 
-**Cause.** A store's 403 for another table's metadata file counts as a passing failure in `tables_with` and `twins_of`. Only discovery takes it for a denial. The command also stops at the first folder that it cannot list.
+**Cause.** Only discovery took a store's 403 for another table's metadata file as a denial, and all else as a passing failure. The command also stopped at the first folder that it could not list.
 
-It is open. `test_a_closed_table_hides_no_orphan` in `tests/test_open_messages.py` is expected to fail.
+**Fix.** Discovery, the search for orphans and the search for a table's copies now share one test of that. A closed folder is left out with a warning, unless the user has named it, and so is the index of a closed table.
+A closed table may be a renamed one, so the others' orphans still go only with `--force`. `doctor` names them, and then advises only the listing.
+
+**Cost.** One or two more requests after such a failure.
+
+**Tests.** The first two in `tests/changes/test_closed_tables.py`.

@@ -14,7 +14,7 @@ from changes.catalogs import (
 )
 from changes.checks import check, check_exact, has_no_index, index_status, outcome
 from changes.test_followed_columns import change, expire_schemas
-from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness import FRAME_INDEX, eventually, frames
 from pyiceberg.types import StringType
 
 OWN_INDEX = ("index", "create", NAME, "--filter=frame_id", "--index-location=s3://lake/own")
@@ -166,8 +166,8 @@ def test_a_rename_that_only_the_indexers_there_have_seen_blocks_no_alter(own_lak
 
 
 def test_a_clones_create_gives_production_no_index(own_lake):
+    """B720."""
     own_lake.create_table(NAME, frames(0, 10))
     clone = copy_catalog(own_lake, "catalog", "clone")
     own_lake.lakepin("index", "create", NAME, "--text=notes", f"--catalog={clone}")
-    with known_bug("B720", "it has the clone's"):
-        assert has_no_index(own_lake, NAME), "it has the clone's"
+    assert has_no_index(own_lake, NAME)

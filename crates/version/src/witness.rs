@@ -304,7 +304,7 @@ async fn ask(store: &IndexStore, format: u32, proof: ObjectId) -> Result<Option<
     let [question, answer] = ["question", "answer"].map(|it| format!("{folder}/{proof}.{it}"));
     for _ in 0..ASKINGS {
         storage.put(&question, Bytes::new()).await?;
-        storage.put(&format!("{folder}/{BELL}"), Bytes::new()).await?;
+        storage.put_shared(&format!("{folder}/{BELL}"), Bytes::new()).await?;
         let until = Instant::now() + PATIENCE;
         while Instant::now() < until {
             sleep(POLL).await;

@@ -277,6 +277,18 @@ impl Catalog {
         Err(Error::NoSuchTable(name.clone()))
     }
 
+    /// The same for a table that may be none of our business. It fails with [`Error::Denied`] also if it is the
+    /// store that refuses, or that lacks the bucket.
+    pub async fn load_if_open(&self, name: &TableName) -> Result<Table> {
+        match self.load(name).await {
+            Err(failure @ Error::Store(_)) => {
+                let file = limited(self.loader.backend.pointer(name), Error::Catalog).await;
+                Err(self.loader.plain.as_denial(failure, file.ok().flatten().as_deref()).await)
+            }
+            loaded => loaded,
+        }
+    }
+
     /// Has it and all its clones get tables' new metadata files from `peers`.
     pub fn read_through(&self, peers: impl MetadataPeers + 'static) {
         _ = self.loader.relay.peers.set(Box::new(peers));

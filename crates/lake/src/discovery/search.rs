@@ -218,15 +218,10 @@ impl TableSearch {
             let home = home::of(name, &located)?;
             discovery.update(name, |seen| seen.home = Some(home));
         }
-        if let Err(Error::Store(_)) = loaded
-            && let Some(file) = discovery.update(name, |seen| seen.listed.clone()).flatten()
-            && let Err(denial @ Error::Denied(_)) = loader.plain.get_if_changed(&file, None).await
-        {
-            return Err(denial);
-        }
         match loaded {
-            Err(error @ Error::Store(_)) if error.is_out_of_reach() => {
-                Err(Error::Denied(error.to_string()))
+            Err(failure @ Error::Store(_)) => {
+                let file = discovery.update(name, |seen| seen.listed.clone()).flatten();
+                Err(loader.plain.as_denial(failure, file.as_deref()).await)
             }
             loaded => loaded,
         }

@@ -150,6 +150,32 @@ async fn no_error_shows_a_signature() {
     }
 }
 
+/// H931.
+#[tokio::test]
+async fn on_google_anothers_write_of_a_shared_file_is_as_good_as_our_own() {
+    let writes = Arc::new(AtomicUsize::new(0));
+    let counted = writes.clone();
+    // Another process wins the second that we write in, and every later one.
+    let answer = async move |method: Method| {
+        let status = match (method == Method::PUT, counted.load(Ordering::Relaxed)) {
+            (true, _) => StatusCode::TOO_MANY_REQUESTS,
+            (false, 0) => StatusCode::NOT_FOUND,
+            (false, _) => StatusCode::OK,
+        };
+        counted.fetch_add(usize::from(method == Method::PUT), Ordering::Relaxed);
+        let stored = [("etag", "1"), ("last-modified", "Tue, 05 Jan 2027 10:00:00 GMT")];
+        (status, stored, "<Code>rung</Code>")
+    };
+    let settings = "gcs.service.host=http://HOST gcs.oauth2.token=t";
+    let storage = storage(Router::new().fallback(answer), settings).await;
+    let ring = |contents: &'static str| storage.put_shared("gs://lake/bell", contents.into());
+    ring("<Code>rung</Code>").await.unwrap();
+    assert!(ring("other contents").await.is_err());
+    let before = writes.load(Ordering::Relaxed);
+    ring("<Code>rung</Code>").await.unwrap();
+    assert_eq!(writes.load(Ordering::Relaxed), before);
+}
+
 /// H170.
 #[tokio::test]
 async fn google_gets_one_write_a_second_to_a_file() {

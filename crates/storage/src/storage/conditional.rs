@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use object_store::{GetOptions, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::location::Service;
 use super::{Storage, blocking, local};
@@ -114,6 +114,44 @@ impl Storage {
                 | object_store::Error::NotFound { .. },
             ) => Ok(None),
             Err(error) => Err(Error::of_store(location, error)),
+        }
+    }
+
+    /// Makes sure that a small file, which many processes write alike, has these contents at some moment of the call.
+    ///
+    /// Their writes would use up those that Google's store allows, so there another's is as good as our own.
+    pub async fn put_shared(&self, location: &str, bytes: Bytes) -> Result<()> {
+        if Service::of(location) != Some(Service::Gcs) {
+            return self.put(location, bytes).await;
+        }
+        let is_there = || async { self.get(location).await.is_ok_and(|found| found == bytes) };
+        if is_there().await {
+            return Ok(());
+        }
+        let anothers = async {
+            loop {
+                sleep(GOOGLES_WRITE_GAP / 4).await;
+                if is_there().await {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            written = self.put(location, bytes.clone()) => written,
+            () = anothers => Ok(()),
+        }
+    }
+
+    /// Makes the store's `failure` an [`Error::Denied`] if it lacks the bucket, or denies us a read of `file`.
+    pub async fn as_denial(&self, failure: Error, file: Option<&str>) -> Error {
+        if let (Error::Store(_), Some(file)) = (&failure, file)
+            && let Err(denial @ Error::Denied(_)) = self.get_if_changed(file, None).await
+        {
+            return denial;
+        }
+        match failure {
+            Error::Store(_) if failure.is_out_of_reach() => Error::Denied(failure.to_string()),
+            failure => failure,
         }
     }
 }

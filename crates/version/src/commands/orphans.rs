@@ -13,7 +13,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Storage, StoredFile, Table, Tabl
 use uuid::Uuid;
 
 use crate::commands::purging::purge;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
 use crate::metadata::tags::{KeptTag, kept};
@@ -38,6 +38,8 @@ pub struct Orphan {
     /// Whether it was dropped over seven days ago, or served only this catalog, of whose tables none
     /// could need it and all can be read. If not, it may still be wanted.
     pub is_ours: bool,
+    /// Whether it would be ours, were it not for the tables that cannot be read.
+    pub is_in_doubt: bool,
     /// Which index it is.
     pub id: ObjectId,
     uuid: Uuid,
@@ -48,16 +50,37 @@ pub struct Orphan {
 }
 
 /// The orphans under `parent`, which is a `_lakepin` folder or an `--index-location`. It fails if any
-/// table, which might have one of them, cannot be listed or loaded for now.
+/// table, which might have one of them, cannot be listed or loaded for now, and with
+/// [`LakeError::Denied`] if the folder is closed to us.
 pub async fn orphans(catalog: &Catalog, storage: &Storage, parent: &str) -> Result<Vec<Orphan>> {
     let mut suspects = Vec::new();
-    let of_tables = stream::iter(storage.folders_in(parent).await?);
-    let found = of_tables.map(|name| suspects_in(catalog, storage, parent, name));
+    let of_tables = match storage.folders_in(parent).await {
+        Ok(names) => stream::iter(names),
+        Err(failure) => return Err(denial_in(storage, parent, failure).await.into()),
+    };
+    let found = of_tables.map(|name| async move {
+        let folder = format!("{parent}/{name}");
+        match suspects_in(catalog, storage, parent, name).await {
+            Err(Error::Lake(failure)) => match denial_in(storage, &folder, failure).await {
+                error if error.is_transient() => Err(error.into()),
+                error => {
+                    tracing::warn!(%error, folder, "an index or its table cannot be read, and is left out");
+                    Ok(Vec::new())
+                }
+            },
+            found => found,
+        }
+    });
     let mut found = found.buffered(PARALLEL_LOOKS);
     while let Some(more) = found.try_next().await? {
         suspects.extend(more);
     }
     unused(catalog, suspects).await
+}
+
+/// A failed listing does not say whether it was denied. A read of a file that is not there does.
+async fn denial_in(storage: &Storage, folder: &str, failure: LakeError) -> LakeError {
+    storage.as_denial(failure, Some(&format!("{folder}/{}.json", Uuid::nil()))).await
 }
 
 /// Removes those of the `orphans` whose folders stay as they are for `watch`, and which no table has
@@ -106,7 +129,10 @@ impl Orphan {
                 .flat_map(|it| it.binding.addresses.iter().chain(it.notes.planners.last()))
                 .all(|it| it == catalog.fingerprint());
         for &table in tables {
-            let its = index_of(catalog, table.clone()).await?;
+            let its = match index_of(catalog, table.clone()).await {
+                Err(Error::Lake(LakeError::Denied(_))) => return Ok(true),
+                its => its?,
+            };
             // Its processes may have another --index-location, or read what this one may not.
             let may_have_it = match index {
                 Some(Registration { binding, .. }) => {
@@ -142,7 +168,8 @@ async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>>
         let tables: Vec<_> =
             tables.iter().filter(|it| it.metadata.uuid() == suspect.uuid).collect();
         if suspect.life != Life::Live || !suspect.is_used_by(catalog, &tables).await? {
-            suspect.is_ours &= suspect.life != Life::Live || !has_gaps;
+            suspect.is_in_doubt = suspect.is_ours && suspect.life == Life::Live && has_gaps;
+            suspect.is_ours &= !suspect.is_in_doubt;
             orphans.push(suspect);
         }
     }
@@ -156,7 +183,8 @@ async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Tab
         return Ok(Default::default());
     }
     let (names, mut gaps) = catalog.list_with_gaps().await?;
-    let loads = stream::iter(names).map(|name| async move { (catalog.load(&name).await, name) });
+    let loads =
+        stream::iter(names).map(|name| async move { (catalog.load_if_open(&name).await, name) });
     let (mut loads, mut tables) = (loads.buffered(PARALLEL_LOOKS), Vec::new());
     while let Some((loaded, name)) = loads.next().await {
         match loaded {
@@ -233,6 +261,7 @@ async fn suspects_in(
                 bytes,
                 life,
                 is_ours,
+                is_in_doubt: false,
                 id,
                 uuid,
                 registry,
@@ -252,7 +281,7 @@ async fn files_of(store: &IndexStore) -> Result<Vec<StoredFile>> {
 }
 
 async fn has_index(catalog: &Catalog, name: &TableName, id: ObjectId) -> Result<bool> {
-    let table = match catalog.load(name).await {
+    let table = match catalog.load_if_open(name).await {
         Err(LakeError::NoSuchTable(_)) => return Ok(false),
         table => table?,
     };

@@ -21,6 +21,7 @@ use crate::storage::state_file::{StateContents, copy_in, file_in};
 use crate::storage::store::IndexStore;
 use crate::stored::registry::{Life, Registration};
 use crate::stored::state::IndexState;
+use crate::witness::instance_of;
 
 const PARALLEL_LOADS: usize = 16;
 
@@ -28,7 +29,7 @@ const PARALLEL_LOADS: usize = 16;
 pub enum Standing {
     /// It has none.
     Unindexed,
-    /// The index is that of this other table, of which it is a copy.
+    /// The index is that of this other table, of which it is a copy, or may be if that cannot be read.
     CopyOf(TableName),
     /// This index serves it.
     Owns(Box<Index>),
@@ -189,7 +190,7 @@ pub(crate) async fn twins_of(
         |bound: &TableName| bound.folded() == table.name.folded() && names.contains(&table.name);
     names.extend(bound.filter(|it| !is_respelled(it)));
     let others = names.into_iter().filter(|name| *name != table.name).unique().collect_vec();
-    let loads = stream::iter(others).map(|name| async move { catalog.load(&name).await });
+    let loads = stream::iter(others).map(|name| async move { catalog.load_if_open(&name).await });
     let (mut loads, mut twins) = (loads.buffered(PARALLEL_LOADS), Vec::new());
     while let Some(loaded) = loads.next().await {
         match loaded {
@@ -243,10 +244,13 @@ pub(super) async fn judge(
     loop {
         let verdict = look_up(&source.registry, address, &traces, &holders);
         let IndexLookup::Served(index, _) = &verdict else { return Ok(verdict) };
+        if is_of_a_clone(catalog, table, index).await {
+            return Ok(IndexLookup::Unindexed);
+        }
         let Some(bound) = index.binding.name.clone().filter(|it| asked.insert(it.clone())) else {
             return Ok(verdict);
         };
-        match catalog.load(&bound).await {
+        match catalog.load_if_open(&bound).await {
             Ok(holder) if holder.metadata.uuid() == table.metadata.uuid() => {
                 let is_spelling = is_spelling(catalog, table, &holder).await?;
                 holders.push(Traces {
@@ -256,9 +260,23 @@ pub(super) async fn judge(
                 });
             }
             Ok(_) | Err(LakeError::NoSuchTable(_)) => {}
+            // A table that we cannot read may be the original, so only `bind` can take the index from its name.
+            Err(error) if !error.is_transient() => return Ok(IndexLookup::CopyOf(bound)),
             Err(error) => return Err(error.into()),
         }
     }
+}
+
+/// Whether `index` was stamped on a table of another database than that of `table`, which lacks the stamp. The
+/// rules alone take such a table for one that a restore has deprived of it.
+async fn is_of_a_clone(catalog: &Catalog, table: &Table, index: &Registration) -> bool {
+    let Registration { binding, notes, .. } = index;
+    binding.expects_a_stamp
+        && properties::stamp(table) != Some(index.id)
+        && !binding.has_address(catalog.fingerprint())
+        && !notes.databases.is_empty()
+        && (instance_of(catalog, table).await)
+            .is_some_and(|ours| notes.databases.values().all(|it| *it != ours.database))
 }
 
 /// Whether the names of `table` and of the `other`, which was read later, differ only in their case and

@@ -30,8 +30,8 @@ pub async fn check(
             "lakepin index create {name} --vector … --text … --filter …, or `lakepin index bind \
              {name}` if it has lost its own"
         );
-        let why =
-            original.map(|it| format!(": it is a copy of {it}, whose index it does not share"));
+        let why = original
+            .map(|it| format!(": it counts as a copy of {it}, whose index it does not share"));
         let finding = format!("the table has no index{}", why.unwrap_or_default());
         return vec![Check("indexer").warning(finding, remedy)];
     };
@@ -97,8 +97,13 @@ pub async fn orphans(catalog: &Catalog, table: &Table) -> Option<Finding> {
     let folder = catalog.index_location_of(table.metadata.location())?;
     let found =
         lakepin_version::orphans(catalog, &table.storage_for(&folder), &folder).await.ok()?;
-    let ours = found.iter().filter(|orphan| orphan.is_ours);
-    let choice = ours.clone().map(|orphan| format!("--index {}", orphan.id)).join(" ");
+    let ours = found.iter().filter(|orphan| orphan.is_ours || orphan.is_in_doubt);
+    let choice = match found.iter().any(|orphan| orphan.is_in_doubt) {
+        true => String::new(),
+        false => {
+            format!(" --delete {}", ours.clone().map(|it| format!("--index {}", it.id)).join(" "))
+        }
+    };
     let names: Vec<_> =
         ours.filter_map(|orphan| Some(orphan.table.as_ref()?.to_string())).collect();
     (!names.is_empty()).then(|| {
@@ -108,10 +113,7 @@ pub async fn orphans(catalog: &Catalog, table: &Table) -> Option<Finding> {
                  remove those, make sure that the catalog does not just hide them from you: {}",
                 names.join(", ")
             ),
-            format!(
-                "lakepin index orphans {} --delete {choice}",
-                shell_word(&folder)
-            ),
+            format!("lakepin index orphans {}{choice}", shell_word(&folder)),
         )
     })
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Storage};
-use lakepin_version::{Orphan, remove_orphans};
+use lakepin_lake::{Catalog, Error as LakeError, Storage};
+use lakepin_version::{Error, Orphan, remove_orphans};
 
 use crate::commands::{announce, plain_table};
 use crate::exit;
@@ -48,9 +48,17 @@ pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::
     }
     let hint = "name a folder, such as s3://lake/robots/_lakepin";
     anyhow::ensure!(!folders.is_empty(), exit::usage(format!("the catalog has no table: {hint}")));
-    let mut orphans = Vec::new();
+    let (mut orphans, mut open) = (Vec::new(), folders.len());
     for (folder, storage) in &folders {
-        orphans.extend(lakepin_version::orphans(catalog, storage, folder).await?);
+        match lakepin_version::orphans(catalog, storage, folder).await {
+            Err(Error::Lake(error @ LakeError::Denied(_)))
+                if args.folders.is_empty() && open > 1 =>
+            {
+                tracing::warn!(%error, folder, "a folder cannot be read, and is left out");
+                open -= 1;
+            }
+            found => orphans.extend(found?),
+        }
     }
     if let Some(id) = args.index.iter().find(|id| orphans.iter().all(|it| it.id != **id)) {
         anyhow::bail!(exit::usage(format!("index {id} is no orphan in these folders")));
@@ -86,7 +94,7 @@ pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::
         listing.add_row([&*orphan.folder, &table, &ByteSize(orphan.bytes).to_string(), state]);
     }
     if listing.is_empty() {
-        announce(format_args!("every index in {} folders has its table", folders.len()));
+        announce(format_args!("every index in {open} folders has its table"));
         return Ok(());
     }
     Ok(writeln!(stdout(), "{}", listing.trim_fmt())?)
