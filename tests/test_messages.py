@@ -1,7 +1,7 @@
 """Errors name their cause, and give no remedy that cannot work."""
 
 import pytest
-from harness import Service
+from harness import Lake, Service
 from harness.small import indexed, refusal, rows
 
 
@@ -38,3 +38,15 @@ def test_a_late_query_of_the_heavy_lane_names_a_stage(lake, table):
             lake.store("faults", [])
     assert "deadline_exceeded" in said
     assert "stage" in said
+
+
+def test_keep_asks_for_no_retry_of_a_tag_from_before_the_index(tmp_path):
+    """B653."""
+    with Lake(tmp_path, commits=False) as lake:
+        table = lake.create_table("db.frames", rows([1]))
+        table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "paper").commit()
+        table.append(rows([2]))
+        Service(lake, nodes=0).index(table, "--filter=id")
+        said = lake.lakepin("keep", "db.frames", "paper", check=False).stderr
+        assert "older than the index" in said
+        assert "try again" not in said

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
-use lakepin_blocks::{ObjectKind, ObjectWriter, Reads, from_bytes, to_bytes};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectWriter, Reads, from_bytes, to_bytes};
 use lakepin_segment::filter::{Predicate, resolve_column};
 use lakepin_segment::text::{Analyzer, Statistics, TextError, TextQuery};
 use lakepin_segment::{Address, Columns};
@@ -181,7 +181,11 @@ fn calls_of_peers() {
         },
     };
     let call = Call::Search {
-        version: VersionName { table: "db.t".into(), root: ObjectWriter::default().finish(&()).0 },
+        version: VersionName {
+            table: "db.t".into(),
+            identity: ObjectId::derived(1),
+            root: ObjectWriter::default().finish(&()).0,
+        },
         segments: vec![0, 3],
         step: Arc::new(Step { session: 1, matching, task, grouped: None, light: true }),
         may_decline: true,

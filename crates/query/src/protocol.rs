@@ -141,6 +141,8 @@ pub enum Stock {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct VersionName {
     pub table: Arc<str>,
+    /// Differs for another table or index of that name.
+    pub identity: ObjectId,
     pub root: ObjectRef,
 }
 

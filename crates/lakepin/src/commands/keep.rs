@@ -84,7 +84,8 @@ fn end_of(tag: KeptTag) -> Option<String> {
     tag.expires_at_ms.and_then(time)
 }
 
-/// The newest indexed snapshot may have expired, but then a later try will find the next.
+/// The newest indexed snapshot may have expired, but then a later try will find the next. A name that has a
+/// tag means the snapshot of that, which no later try changes.
 async fn keep(
     catalog: &Catalog,
     table: &Table,
@@ -93,7 +94,9 @@ async fn keep(
     unwitnessed: bool,
 ) -> anyhow::Result<i64> {
     let outcome = lakepin_version::keep_with(catalog, table, name, id, unwitnessed).await;
-    if let (None, Err(Error::NoSuchSnapshot(cause))) = (id, &outcome) {
+    if let (None, Err(Error::NoSuchSnapshot(cause))) = (id, &outcome)
+        && !table.refs.contains_key(name)
+    {
         let current = Index::load(catalog, &table.name).await?.current();
         let behind =
             ErrorCode::IndexBehind.because(format!("{cause}: try again when the next is indexed"));

@@ -129,7 +129,8 @@ impl Node {
         let deadline = at + block_in_place(|| longest_wait(&queries));
         let freshness = freshness_of(max_staleness_ms, at)?;
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
-        let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
+        let mut table =
+            timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
         let mut repeated = block_in_place(|| repeated_by(&table.name, &queries));
         repeated.add(&table.name, None, &side_snapshots);
         let doubt = repeated.catch_up(self, &rights, deadline).await;
@@ -137,7 +138,7 @@ impl Node {
         let wanted = Wanted { choice, freshness, kept: Vec::new() };
         let mut first = match &resume {
             Some(resume) => resume.take_source(self, &table, &rights, deadline).await?,
-            None => wanted.open(self, &table, deadline).await?,
+            None => wanted.open_first(self, &mut table, deadline).await?,
         };
         first.view.check_confines(deadline).await.map_err(|failure| first.refusal(failure))?;
         first.keep(deadline).await?;

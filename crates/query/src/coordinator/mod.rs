@@ -70,7 +70,7 @@ use crate::admission::Ticket;
 use crate::answer::Answer;
 use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::failure::Failure;
-use crate::follow::Freshness;
+use crate::follow::{FollowedTable, Freshness};
 use crate::limits;
 use crate::node::Node;
 use cursor::{Cursor, PagingProgress};
@@ -157,12 +157,13 @@ impl Node {
     ) -> Result<T, QueryError> {
         let freshness = freshness_of(request.max_staleness_ms, arrived)?;
         let late = || late(arrived..deadline);
-        let table =
+        let mut table =
             timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
         let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let wanted = Wanted { choice: request.snapshot.clone(), freshness, kept };
-        let begin = || async {
+        let begin = |table: Arc<FollowedTable>| async {
+            let table = table;
             let mut sides = Sides::new(rights.clone(), &table, wanted.clone());
             sides.repeat(request.reading.as_ref());
             sides.is_bound = cursor.is_some();
@@ -174,7 +175,14 @@ impl Node {
             };
             Ok::<_, QueryError>((sides, source))
         };
-        let (mut sides, mut source) = begin().await?;
+        let (mut sides, mut source) = loop {
+            match begin(table.clone()).await {
+                Err(error) if cursor.is_none() => {
+                    table = self.tables.table_after(&table, error, deadline).await?;
+                }
+                begun => break begun?,
+            }
+        };
         let mut set_back = None;
         loop {
             let attempt = Attempt {
@@ -211,7 +219,7 @@ impl Node {
                         return Err(cause);
                     }
                     set_back = Some(cause);
-                    (sides, source) = Box::pin(begin()).await?;
+                    (sides, source) = Box::pin(begin(table.clone())).await?;
                 }
                 Some(_) => Box::pin(source.recover(self, failure, deadline)).await?,
                 None => source = Box::pin(wanted.reopen(self, &source, failure, deadline)).await?,

@@ -89,6 +89,21 @@ impl Wanted {
         source.map_err(|failure| failure.for_client(self.is_named()))
     }
 
+    /// The same for a request that has read nothing yet. It goes on with any `table` that has taken the name.
+    pub async fn open_first(
+        &self,
+        node: &Node,
+        table: &mut Arc<FollowedTable>,
+        deadline: Instant,
+    ) -> Result<Source> {
+        loop {
+            match self.open(node, table, deadline).await {
+                Err(error) => *table = node.tables.table_after(table, error, deadline).await?,
+                source => return source,
+            }
+        }
+    }
+
     /// The source to start again with, after a `failure` of work on the `last` that has answered nothing yet.
     pub async fn reopen(
         &self,

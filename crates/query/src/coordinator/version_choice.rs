@@ -168,6 +168,7 @@ impl Node {
                         cause = Some(refusal(table, &wanted, resolution));
                     }
                     Ok(resolution) => return Err(refusal(table, &wanted, resolution)),
+                    Err(failure) if failure.ends_table() => return Err(failure),
                     Err(failure) => cause = Some(failure),
                 }
                 sleep(RESOLVE_EVERY).await;

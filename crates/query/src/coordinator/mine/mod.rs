@@ -149,10 +149,11 @@ impl MiningJob {
             (at + patience_of(&search), freshness_of(search.max_staleness_ms, at)?);
         let repeat = Repeat::of(&mut search, &mut mining, limit)?;
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
-        let table = timeout_at(deadline, node.tables.table_named(table)).await.map_err(late)??;
+        let mut table =
+            timeout_at(deadline, node.tables.table_named(table)).await.map_err(late)??;
         let (choice, kept) = (search.snapshot.clone(), kept_names(search.reading.as_ref()));
         let wanted = Wanted { choice, freshness, kept };
-        let source = wanted.open(&node, &table, deadline).await?;
+        let source = wanted.open_first(&node, &mut table, deadline).await?;
         source.keep(deadline).await?;
         source.view.check_confines(deadline).await.map_err(|failure| source.refusal(failure))?;
         let prompts = Prompts { node: &node, source: &source };

@@ -54,7 +54,11 @@ impl MountedVersions {
             mounting.version.clone()
         };
         let mount = async || {
-            let name = VersionName { table: self.observer.name.clone(), root };
+            let name = VersionName {
+                table: self.observer.name.clone(),
+                identity: self.observer.identity,
+                root,
+            };
             let version = Version::open(&self.objects, name).await?;
             self.observer.confirm_refusal_of(&version).await;
             Ok(version)

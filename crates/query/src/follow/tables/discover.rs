@@ -5,9 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::TableName;
 use lakepin_serving::residency::Settling;
-use tokio::time::{sleep, timeout};
+use lakepin_version::WantedSnapshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::FollowedTables;
 use crate::api::{ErrorCode, QueryError};
@@ -192,7 +194,20 @@ impl FollowedTables {
         Ok(table)
     }
 
-    /// The same for a peer's call, which does not wait for a catalog that only this node may lack.
+    /// The table to begin again on, if a request has met this `error` because its `table` has lost its name.
+    pub async fn table_after(
+        self: &Arc<Self>,
+        table: &FollowedTable,
+        error: QueryError,
+        deadline: Instant,
+    ) -> std::result::Result<Arc<FollowedTable>, QueryError> {
+        if !table.is_gone() || error.code == ErrorCode::Forbidden {
+            return Err(error);
+        }
+        timeout_at(deadline, Box::pin(self.table_named(&table.name))).await.unwrap_or(Err(error))
+    }
+
+    /// The table for a peer's call, which does not wait for a catalog that only this node may lack.
     pub async fn table_for_peer(self: &Arc<Self>, name: &str) -> Result<Arc<FollowedTable>> {
         let cause = match timeout(PEER_WAIT, self.table_named(name)).await {
             Ok(Err(error)) if error.code != ErrorCode::NotFound => error.message,
@@ -233,11 +248,30 @@ impl FollowedTables {
                 false => Failure::Cold(Vec::new()),
             });
         }
-        let table = self.table_for_peer(&name.table).await?;
+        let mut table = self.table_for_peer(&name.table).await?;
+        if table.observer.identity != name.identity {
+            table = Box::pin(self.successor_of(&table, name)).await?;
+        }
         if may_decline && table.has_missed(name.root) {
             return Err(Failure::Cold(Vec::new()));
         }
         let version = table.version(name.root).await?;
         Ok((table, version))
+    }
+
+    /// The table of a peer's version, whose name we know as that of `other`. One of us is behind the catalog.
+    async fn successor_of(
+        self: &Arc<Self>,
+        other: &FollowedTable,
+        name: &VersionName,
+    ) -> Result<Arc<FollowedTable>> {
+        let head = WantedSnapshot::Ref(MAIN_BRANCH.to_owned());
+        _ = timeout(PEER_WAIT, other.observer.resolve(&head)).await;
+        let table = self.table_for_peer(&name.table).await?;
+        if table.observer.identity != name.identity {
+            let me = self.links.peers.cluster.me();
+            return Err(Failure::Unanswered(format!("node {me} has another table of this name")));
+        }
+        Ok(table)
     }
 }
