@@ -1,4 +1,4 @@
-# B721: two restores in a row undo a release (open)
+# B721: two restores in a row undid a release
 
 **Found by** a model tester of [the decisions](../decisions.md), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A release is no news to a registry without a note of the name, so that planners can prune old notes. The indexer therefore forgot it at the first restore.
 
-**A fix that is left to try.** Memory could hold such a release without writing it back. It would need a bound of its own.
+**Fix.** A process keeps the last 1,024 releases that the registry has lost or pruned. It applies one only to a registry whose last decision on the name is among that release's predecessors, so none can undo a later `keep`.
 
-**Test.** `a_release_outlasts_a_backup_without_the_name_and_then_one_with_it` in `restores.rs` is expected to fail.
+**Cost.** A name and its decision's ids for each.
+
+**Test.** `a_release_outlasts_a_backup_without_the_name_and_then_one_with_it` in `restores.rs`.

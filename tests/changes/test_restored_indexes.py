@@ -11,6 +11,7 @@ from changes.catalogs import NAME, point_at, second_address, stop
 from changes.checks import has_no_index, index_folder, index_status, outcome
 from formats.histories import commit, towels
 from harness import Lake, Service, eventually
+from harness.clocks import start_indexer_ahead
 
 
 @pytest.fixture
@@ -155,3 +156,20 @@ def test_a_backup_in_another_location_blocks_no_create(lake):
     service = Service(lake, nodes=1)
     lake.lakepin("index", "create", NAME, "--text=notes", "--stem=notes", "--wait")
     assert towels(service) == 2
+
+
+def test_nodes_follow_a_restored_index_after_a_clock_that_was_ahead(lake):
+    """H930. One node has the lost generation only from its peers."""
+    service = Service(lake, nodes=4)
+    table = indexed(service)
+    stop(service.indexers[0])
+    restore = back_up(lake, table)
+    start_indexer_ahead(service, "1h")
+    commit(service, table)
+    service.catch_up(table)
+    stop(service.indexers[0])
+    restore()
+    service.restart_node(0)
+    service.start_indexer(0)
+    commit(service, table)
+    service.catch_up(table)

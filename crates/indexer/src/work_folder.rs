@@ -12,6 +12,7 @@
 //! | `OBJECT.damaged` | anyone | this index object could not be read |
 //! | `SNAPSHOT.wanted` | a query node | a query needs this skipped snapshot's version |
 //! | `SNAPSHOT.read.wanted`, `bell.wanted` | a query node, again and again | see [`lakepin_version::request_pin`] |
+//! | `GENERATION.passed.wanted` | a query node, after a restore | see [`lakepin_version::request_generation`] |
 
 use std::collections::BTreeMap;
 

@@ -13,6 +13,7 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::ages::HoldAges;
 use crate::index::find::judge;
+use crate::index::releases::Releases;
 use crate::metadata::lag::precedes;
 use crate::rules::lookup::IndexLookup;
 use crate::rules::properties;
@@ -34,6 +35,7 @@ pub struct Follower {
     /// The binding with which the rules last let indexers follow the table.
     claimed: Arc<parking_lot::Mutex<Option<Binding>>>,
     pub(crate) held: Arc<HoldAges>,
+    releases: Arc<parking_lot::Mutex<Releases>>,
 }
 
 /// What keeps a follower's reads in order.
@@ -62,11 +64,11 @@ impl Follower {
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
         catalog.learn_homes(properties::STAMP).await?;
         let source = (index.source.clone(), Instant::now()).into();
-        let (shown_at, table_turn, table_before_state, has_written, claimed, held) =
+        let (shown_at, table_turn, table_before_state, has_written, claimed, held, releases) =
             Default::default();
         let reads = Arc::new(ReadOrder { shown_at, table_turn, source, table_before_state });
         let (catalog, latest) = (catalog.clone(), watch::Sender::new(index));
-        let follower = Self { catalog, latest, reads, has_written, claimed, held };
+        let follower = Self { catalog, latest, reads, has_written, claimed, held, releases };
         follower.refresh().await?;
         Ok(follower)
     }
@@ -79,6 +81,12 @@ impl Follower {
     /// That of the list of folders to which it has confined the table.
     pub fn folders_digest(&self) -> u64 {
         self.latest.borrow().registration.notes.folders_digest()
+    }
+
+    /// Whether the store has a state file that it does not go by, since that is damaged or was put back.
+    pub fn ignores_its_file(&self) -> bool {
+        let file = &self.latest.borrow().file;
+        file.revision.is_some() && !file.is_whole
     }
 
     /// Tells of each change to the table, the registration or the state.
@@ -167,6 +175,15 @@ impl Follower {
         let memory = if is_hearsay { Some(&known.registration) } else { known.remembered.as_ref() };
         let source = match memory.filter(|it| source.registry.lacks(it)) {
             Some(memory) => &source.remembering(memory),
+            None => source,
+        };
+        let released = source.registry.get(id).and_then(|now| {
+            let mut releases = self.releases.lock();
+            known.remembered.iter().for_each(|it| releases.note_lost(it, now));
+            releases.applied_to(now)
+        });
+        let source = match &released {
+            Some(released) => &source.remembering(released),
             None => source,
         };
         let remembered = source.registry.get(id).filter(|_| !is_hearsay).cloned();

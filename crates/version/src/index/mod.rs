@@ -8,6 +8,7 @@ pub(crate) mod follower;
 pub(crate) mod past;
 pub(crate) mod protection;
 mod registering;
+mod releases;
 pub(crate) mod resolution;
 pub(crate) mod resolve;
 pub(crate) mod tagged;

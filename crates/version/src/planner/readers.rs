@@ -18,7 +18,7 @@ use crate::metadata::snapshots::order_of;
 use crate::metadata::tags::tags;
 use crate::planner::publish::Publisher;
 use crate::rules::lineage::Lineage;
-use crate::storage::reports::requested_in;
+use crate::storage::reports::{generation_in, requested_in};
 use crate::stored::holds::ReadSnapshot;
 use crate::stored::log::versions::Versions;
 use crate::stored::root::{Root, SnapshotInfo};
@@ -36,6 +36,8 @@ impl Publisher {
         }
         let names = storage.list(&folder).await?.into_iter().map(|file| file.name);
         let proofs = names.clone().filter_map(|name| witness::asked_in(&name)).collect_vec();
+        let lost =
+            names.clone().filter_map(|name| Some((generation_in(&name)?, name))).collect_vec();
         let requests = names.filter_map(|name| Some((requested_in(&name)?, name))).collect_vec();
         // A node may know of a snapshot, or of the end of a tag, that we have yet to see.
         self.follower.refresh_table().await?;
@@ -65,8 +67,18 @@ impl Publisher {
             wanted.extend(heirs.into_iter().map(|heir| (heir, root)));
         }
         self.open_readings(&wanted).await?;
-        storage.delete_in(&folder, requests.into_iter().map(|(_, name)| name)).await?;
+        if let Some(&(generation, _)) = lost.iter().max() {
+            self.pass(generation).await?;
+        }
+        let heard = requests.into_iter().map(|it| it.1).chain(lost.into_iter().map(|it| it.1));
+        storage.delete_in(&folder, heard.collect_vec()).await?;
         Ok(true)
+    }
+
+    /// Takes the state past a `generation` that a reader knows from before a restore.
+    async fn pass(&self, generation: u64) -> Result<()> {
+        let _turn = self.fence.lock().await;
+        self.follower.update(|state, _| state.generation = state.generation.max(generation)).await
     }
 
     async fn open_readings(&self, wanted: &[(i64, Option<ObjectRef>)]) -> Result<()> {

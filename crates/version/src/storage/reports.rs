@@ -1,9 +1,11 @@
-//! How a reader tells the indexers that an object is damaged, or that it needs a version.
+//! How a reader tells the indexers that an object is damaged, that it needs a version, or that it knows a later
+//! generation than theirs.
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
 
 use crate::error::Result;
+use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::{BELL, IndexStore};
 use crate::stored::encoding::{WORK_FORMAT, json};
 use crate::stored::state::IndexState;
@@ -16,6 +18,9 @@ pub const WANTED_EXTENSION: &str = "wanted";
 
 /// Follows the snapshot's id in the name of a request for a pin, which holds the root that is being read.
 const REQUEST_SUFFIX: &str = ".read.wanted";
+
+/// Follows a generation that the state is to pass.
+const GENERATION_SUFFIX: &str = ".passed.wanted";
 
 /// Asks the indexers of `state` to build the version of a skipped snapshot before all others.
 pub async fn request_version(
@@ -36,7 +41,7 @@ pub async fn report_damage(store: &IndexStore, state: &IndexState, object: Objec
 async fn report(store: &IndexStore, state: &IndexState, name: &str, body: Bytes) -> Result<()> {
     for format in state.earlier_format.into_iter().chain([WORK_FORMAT]) {
         let location = format!("{}/{name}", store.work_location_of(format));
-        store.storage().put(&location, body.clone()).await?;
+        store.storage().put_shared(&location, body.clone()).await?;
     }
     Ok(())
 }
@@ -55,4 +60,23 @@ pub async fn request_pin(
 /// The snapshot that a file of the indexers' folder asks a pin for, if it does.
 pub(crate) fn requested_in(name: &str) -> Option<i64> {
     name.strip_suffix(REQUEST_SUFFIX)?.parse().ok()
+}
+
+/// Asks the planner to pass the `known` generation, if the stored state has a lower one.
+///
+/// Readers drop such a state. After a restore, a planner's clock takes it past the generations that were lost,
+/// unless an earlier clock was ahead. Then only the readers know how far it has to go.
+pub async fn request_generation(store: &IndexStore, known: u64) -> Result<()> {
+    let (stored, _) = StateContents::read(store.storage(), &file_in(store.location())).await?;
+    if stored.state.is_some_and(|it| it.generation < known && it.earlier_format.is_none()) {
+        let request = format!("{}/{known}{GENERATION_SUFFIX}", store.work_location());
+        store.storage().put_shared(&request, Bytes::new()).await?;
+        store.ring().await?;
+    }
+    Ok(())
+}
+
+/// The generation that a file of the indexers' folder asks the state to pass, if it does. It leaves room for more.
+pub(crate) fn generation_in(name: &str) -> Option<u64> {
+    name.strip_suffix(GENERATION_SUFFIX)?.parse::<i64>().ok()?.try_into().ok()
 }

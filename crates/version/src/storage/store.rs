@@ -175,7 +175,7 @@ impl IndexStore {
 
     /// Tells the planner of a new request in its folder, so that it need not list that while it is idle.
     pub(crate) async fn ring(&self) -> Result<()> {
-        Ok(self.storage.put(&self.bell(), Bytes::new()).await?)
+        Ok(self.storage.put_shared(&self.bell(), Bytes::new()).await?)
     }
 
     /// Whether anyone has rung since the last call.
@@ -284,8 +284,8 @@ pub(crate) fn is_own_file(name: &str) -> bool {
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
         ("work", [id, "question" | "answer" | "objection" | "clock"]) => is_id(id),
         ("work", ["bell", "wanted"]) => true,
-        ("work", [snapshot_id, "wanted"] | [snapshot_id, "read", "wanted"]) => {
-            snapshot_id.parse::<i64>().is_ok()
+        ("work", [number, "wanted"] | [number, "read" | "passed", "wanted"]) => {
+            number.parse::<i64>().is_ok()
         }
         // What a local write leaves if it is cut short.
         ("" | "objects" | "work", ["", staged]) => staged.len() == 9 && staged.starts_with("tmp"),

@@ -26,7 +26,8 @@ pub struct IndexState {
     /// The version for queries that ask for no other. It may lag behind the table.
     pub current: Option<VersionEntry>,
     /// Rises with each change, and at least to the time in milliseconds. So it also rises above the
-    /// generations that were lost with a file, or when an older file was put back.
+    /// generations that were lost with a file, or when an older file was put back. Where a wrong clock
+    /// prevents that, readers [ask for it](crate::request_generation).
     pub generation: u64,
     /// The generation that this one replaced.
     pub replaced: u64,

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use lakepin_blocks::ObjectRef;
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::TableName;
-use lakepin_version::{Index, Progress};
+use lakepin_version::{Index, Progress, request_generation};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -45,6 +45,8 @@ const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Observer {
     pub name: Arc<str>,
+    /// Differs for another table or index of this name.
+    pub identity: ObjectId,
     pub uses: Uses,
     pub(super) state: watch::Sender<TableState>,
     links: Arc<Links>,
@@ -53,6 +55,8 @@ pub struct Observer {
     follower: lakepin_version::Follower,
     /// Held by the query that reads an outdated state again.
     catching_up: tokio::sync::Mutex<()>,
+    /// Tells that a read has shown an earlier generation than one that is known.
+    setback: Notify,
     stand_in: Mutex<StandIn>,
     source: Arc<KnowledgeSource>,
     heads: Arc<Mutex<Heads>>,
@@ -64,11 +68,12 @@ impl Observer {
     pub(super) async fn open(links: &Arc<Links>, name: &TableName) -> Result<Self> {
         slept_since(Instant::now());
         let (reader, observation) = CatalogReader::open(links, name).await?;
-        let (uses, catching_up, stand_in) = Default::default();
+        let (uses, catching_up, setback, stand_in) = Default::default();
         let mut state = TableState::new(observation);
         state.note_reads(&reader.source, &reader.rollbacks.lock());
         Ok(Self {
             name: reader.table.name.to_string().into(),
+            identity: state.observation.facts.identity,
             uses,
             state: watch::Sender::new(state),
             links: links.clone(),
@@ -78,6 +83,7 @@ impl Observer {
             follower: reader.follower.clone(),
             reader: reader.into(),
             catching_up,
+            setback,
             stand_in,
         })
     }
@@ -130,8 +136,21 @@ impl Observer {
             renew,
             check,
             trace,
-            folders
+            folders,
+            Box::pin(self.report_setbacks())
         );
+    }
+
+    /// Has the planner pass the generation that this node knows, since it takes no state until then.
+    async fn report_setbacks(&self) {
+        loop {
+            self.setback.notified().await;
+            let known = self.state.borrow().observation.facts.generation;
+            if let Err(error) = request_generation(&self.index().store, known).await {
+                tracing::warn!(table = %self.name, %error, "cannot report an outdated state");
+            }
+            sleep(WATCHER_BEHIND).await;
+        }
     }
 
     async fn read_table(&self, reader: &mut CatalogReader) -> Result<Observation> {
@@ -252,6 +271,9 @@ impl Observer {
             true => follower.refresh_state().await,
             false => follower.refresh_versions().await,
         };
+        if read.is_ok() && follower.ignores_its_file() {
+            self.setback.notify_one();
+        }
         let read = match read {
             Ok(has_changed) => Ok(self.reader.lock().await.note_state_read(began, has_changed)),
             Err(error) => Err(failure_of(error)),
@@ -272,9 +294,15 @@ impl Observer {
 
     /// Takes in `observation`, unless it is about another table or index of this name.
     fn accept(&self, observation: Observation) -> bool {
-        let same = observation.facts.identity == self.state.borrow().observation.facts.identity;
+        let same = observation.facts.identity == self.identity;
         if same {
             self.state.send_modify(|state| {
+                let known = &state.observation;
+                if observation.facts.generation < known.facts.generation
+                    && observation.read_at > known.read_at + WATCHER_BEHIND
+                {
+                    self.setback.notify_one();
+                }
                 state.merge(observation, &mut self.heads.lock());
                 let mut rollbacks = self.rollbacks.lock();
                 if state.observation.snapshot_id().is_some_and(|id| !rollbacks.watches(id)) {

@@ -103,8 +103,8 @@ impl Follower {
         self.refresh().await.map(drop)
     }
 
-    /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
-    /// this very write, and that [`Self::latest`] is newer now.
+    /// Replaces the state of `base` with `next`, and passes the generations of both. False means that the state
+    /// has changed, perhaps by this very write, and that [`Self::latest`] is newer now.
     pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
         let Index { table, state, store, file, .. } = base;
         base.require_no_lag()?;
@@ -126,7 +126,7 @@ impl Follower {
         (next.planner, next.replaced) = (Some(base.address().to_owned()), state.generation);
         // If our clock is behind, that of the table's writers may not be.
         let now_ms = wall_clock_ms().max(table.metadata.last_updated_ms());
-        next.generation = (next.replaced + 1).max(now_ms.unsigned_abs());
+        next.generation = (next.replaced.max(next.generation) + 1).max(now_ms.unsigned_abs());
         let (location, before) = (file_in(store.location()), file.revision.as_ref());
         let bytes = StateContents::of(next.clone()).encode();
         let cause = match store.storage().replace(&location, bytes, before).await {

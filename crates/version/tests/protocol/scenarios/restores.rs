@@ -205,8 +205,8 @@ async fn entries_that_name_another_folder_block_no_command_and_stay_as_they_are(
     assert!(registration.id != old && stored.get(old).unwrap().binding.has_name(&name()));
 }
 
+/// B721.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B721")]
 async fn a_release_outlasts_a_backup_without_the_name_and_then_one_with_it() {
     let mut scene = Scene::without_commits().await;
     let head = scene.publish_append().await;
@@ -219,5 +219,5 @@ async fn a_release_outlasts_a_backup_without_the_name_and_then_one_with_it() {
         backup.restore(&scene.world);
     }
     scene.idle(1).await;
-    assert_eq!(scene.ask(Ref("paper".into())), Err(UnknownDefinition), "B721");
+    assert_eq!(scene.ask(Ref("paper".into())), Err(UnknownDefinition));
 }
