@@ -1,6 +1,6 @@
 # A node's caches
 
-**Part of the code that this entry describes has been deleted.** [Disk waves](disk-waves.md) replaced its blocking reads.
+**Part of the code that this entry describes has been deleted.** [Disk waves](disk-waves.md) replaced its blocking reads, and [a log](bugs/B765-a-killed-node-comes-back-cold.md) its list of extents.
 
 A warm query reads many small blocks from the disk cache, in synchronous code, within 3 CPU ms. What is kept is a large range
 (a warmed object, or a joined read), and what is asked for is any part of it.

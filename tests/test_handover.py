@@ -78,8 +78,7 @@ def test_former_owners_answer_until_the_new_ones_have_copied_their_segments(serv
 
 
 def test_a_node_that_returns_with_an_empty_disk_leaves_its_segments_to_the_warm(service):
-    service.nodes[4].kill()
-    service.nodes[4].wait()
+    service.wipe(4)
     stall_copies(service.lake)
     service.start_node(4)
     eventually(lambda: service.status(TABLE, node=4)["segments"] == SEGMENTS)

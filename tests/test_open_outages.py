@@ -11,6 +11,7 @@ from harness.job import behind_rest
 from harness.lake import s3_settings
 from harness.small import indexed, refusal, rows, stop_indexer
 from pyiceberg.exceptions import ForbiddenError
+from test_metrics import metrics
 
 
 @pytest.fixture
@@ -155,6 +156,7 @@ def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):
 
 
 def test_a_killed_node_keeps_its_disk(lake):
+    """B765."""
     service = Service(lake, nodes=0)
     table = lake.create_table("db.frames", rows(range(200_000)))
     lake.lakepin("index", "create", "db.frames", "--filter=id,picture", "--wait")
@@ -166,6 +168,6 @@ def test_a_killed_node_keeps_its_disk(lake):
         return lake.store_stats(client="node", key="/objects/")["bytes_read"]
 
     first = bytes_read()
-    service.restart_node(0)
-    with known_bug("B765", "^AssertionError"):
-        assert bytes_read() < 1.5 * first
+    eventually(lambda: metrics(service).get("lakepin_missing_bytes") == 0)
+    service.restart_node(0, keeps_disk=True)
+    assert bytes_read() < 1.5 * first

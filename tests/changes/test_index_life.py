@@ -225,8 +225,7 @@ def test_a_damaged_index_file_is_noticed_and_rebuilt(own_service, damage, victim
     sizes = index_objects(index_folder(service.lake, table))
     for path in sizes if victims == "all" else [max(sizes, key=sizes.get)]:
         damage(path)
-    service.nodes[0].kill()
-    service.nodes[0].wait()
+    service.wipe(0)
     service.start_node(0)
 
     def is_right(oracle, **more):

@@ -1,6 +1,7 @@
 """Query nodes and indexers, each a process of its own."""
 
 import itertools
+import shutil
 
 import requests
 
@@ -43,9 +44,17 @@ class Service(Processes):
         flags = [f"--listen={listen}", f"--join={peers}", f"--cache-dir={self.folder}/cache-{node}"]
         self.nodes[node] = self.start(f"node-{node}", [LAKEPIN, "serve", *flags], **variables)
 
-    def restart_node(self, node, **variables):
+    def wipe(self, node):
+        """Kills a node, and empties its disk."""
         self.nodes[node].kill()
         self.nodes[node].wait()
+        shutil.rmtree(self.folder / f"cache-{node}", ignore_errors=True)
+
+    def restart_node(self, node, keeps_disk=False, **variables):
+        self.nodes[node].kill()
+        self.nodes[node].wait()
+        if not keeps_disk:
+            self.wipe(node)
         self.start_node(node, **variables)
         eventually(lambda: self.http.get(f"{self.urls[node]}/healthz"))
 

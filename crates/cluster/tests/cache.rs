@@ -116,16 +116,47 @@ async fn what_is_read_survives_a_scan_and_retired_space_is_used_first() {
     assert!(before.len() >= 4 && held() == before && cache.holds(id(100), 0..MIB));
 }
 
+/// Opens the folder of an `old` cache as the next process would. Unless that was closed, it is as if killed.
+fn reopen(old: NodeCache, dir: &Path, bytes: u64) -> NodeCache {
+    drop(old);
+    // The old writer thread keeps the file locked until it has seen the end of its queue.
+    std::fs::File::open(dir.join("lakepin.cache")).unwrap().lock().unwrap();
+    NodeCache::open(Some(dir), 0, bytes)
+}
+
+/// B765.
 #[tokio::test]
-async fn only_a_closed_and_intact_cache_is_reopened() {
+async fn a_cache_that_is_never_closed_keeps_all_that_it_held_and_no_wrong_byte() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(4));
+    let mut cache = NodeCache::open(Some(dir.path()), 0, 4 * MIB);
+    for _ in 0..30 {
+        for _ in 0..rng.u32(1..2_000) >> rng.u32(..8) {
+            let (object, range) = (rng.u64(..20), random_range(&mut rng, 512 * KIB));
+            match rng.u32(..20) {
+                0 => cache.forget_stored(id(object), range),
+                _ => warm(&cache, object, range).await,
+            }
+        }
+        let ranges = (0..2_000).map(|_| (rng.u64(..20), random_range(&mut rng, 512 * KIB)));
+        let ranges = ranges.map(|(it, range)| (it, cache.holds(id(it), range.clone()), range));
+        let ranges = Vec::from_iter(ranges);
+        cache = reopen(cache, dir.path(), 4 * MIB);
+        for (object, was_held, range) in ranges {
+            match stored(&cache, object, range.clone()).await {
+                Some(bytes) => assert!(bytes == truth(object, range)),
+                None => assert!(!was_held),
+            }
+        }
+        let room: u64 = (0..20).map(|object| cache.disk_room_of(id(object))).sum();
+        assert_eq!(cache.free_disk_bytes(), cache.disk_capacity() - room);
+    }
+}
+
+#[tokio::test]
+async fn only_an_intact_cache_is_reopened_and_only_as_far_as_it_fits() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("notes.txt"), "mine").unwrap();
-    let reopen = async |old: NodeCache, bytes| {
-        drop(old);
-        // The old writer thread keeps the file locked until it has seen the end of its queue.
-        std::fs::File::open(dir.path().join("lakepin.cache")).unwrap().lock().unwrap();
-        NodeCache::open(Some(dir.path()), 0, bytes)
-    };
+    let reopen = async |old: NodeCache, bytes| reopen(old, dir.path(), bytes);
     let cache = NodeCache::open(Some(dir.path()), 0, 8 * MIB);
     warm(&cache, 1, 0..6 * MIB).await;
     cache.close().await;
@@ -138,8 +169,9 @@ async fn only_a_closed_and_intact_cache_is_reopened() {
     assert!(stored(&cache, 1, 0..MIB).await == Some(truth(1, 0..MIB)));
     assert!(bytes_in(dir.path()) <= 2 * MIB + 4);
 
-    let cache = reopen(cache, 2 * MIB).await;
-    assert_eq!(cache.stats().disk_bytes, 0);
+    // The old list still names what the smaller file has lost.
+    let cache = reopen(cache, 8 * MIB).await;
+    assert!(cache.holds(id(1), 0..MIB) && !cache.holds(id(1), 5 * MIB..6 * MIB));
     warm(&cache, 2, 0..MIB).await;
     cache.close().await;
 

@@ -30,7 +30,7 @@ use super::{CacheStats, DirectFile, PageCache, file};
 const QUEUE_BYTES: usize = 64 << 20;
 /// A sound disk takes a write, and all that wait before it, in less time.
 const LATE_AFTER: Duration = Duration::from_secs(1);
-/// A node that stops gives its disk this long. Its next start is only colder without.
+/// A node that stops gives its disk this long.
 const CLOSE_WAIT: Duration = Duration::from_secs(5);
 /// One wave in so many leaves its short reads in the page cache. So what is often read soon gets
 /// there, and a large index does not churn it.
@@ -60,7 +60,7 @@ pub(super) struct DiskState {
 
 impl Disk {
     pub fn open(file: File, file_bytes: u64) -> io::Result<Self> {
-        let (space, saved) = file::take_up(&file, file_bytes)?;
+        let (list, space, saved) = file::take_up(&file, file_bytes)?;
         let (page_cache, capacity) = (PageCache::of(&file, file_bytes), space.end - space.start);
         let extents = Extents::new(space, saved).into();
         let direct = DirectFile::of(&file);
@@ -68,7 +68,7 @@ impl Disk {
             DiskState { file, direct, extents, capacity: capacity.into(), dropped_bytes: 0.into() };
         let (shared, (orders, queue)) = (Arc::new(shared), mpsc::channel());
         let (writer, thread) = (shared.clone(), std::thread::Builder::new());
-        thread.name("cache-writer".into()).spawn(|| DiskWriter::run(writer, queue))?;
+        thread.name("cache-writer".into()).spawn(|| DiskWriter::run(writer, list, queue))?;
         let (queue_room, claims) = (Arc::new(Semaphore::new(QUEUE_BYTES)), Mutex::default());
         Ok(Self {
             shared,
@@ -214,7 +214,7 @@ impl Disk {
 
     pub async fn close(&self) {
         if timeout(CLOSE_WAIT, self.finish(DiskJob::Close)).await.is_err() {
-            tracing::warn!("the cache disk does not answer, so the next start finds it empty");
+            tracing::warn!("the cache disk does not answer, so its last writes are lost");
         }
     }
 

@@ -66,11 +66,14 @@ pub(super) struct Location {
     newest_serial: u64,
 }
 
-/// Each extent's place, object, offset and length, in the order of their places.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Saved(Vec<(u64, ObjectId, u64, u32)>);
+/// An extent's place, object, offset and length.
+pub(super) type SavedExtent = (u64, ObjectId, u64, u32);
 
-/// No method's work grows with the size of the cache, but for [`Extents::save`].
+/// Some extents. A later one replaces those that have any of its place, or of its object's bytes.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Saved(pub Vec<SavedExtent>);
+
+/// No method's work grows with the size of the cache, but for [`Extents::object_ids`].
 #[derive(Default)]
 pub(super) struct Extents {
     objects: HashMap<ObjectId, DiskObject>,
@@ -90,28 +93,39 @@ pub(super) struct Extents {
 impl Extents {
     /// Manages the whole pages of `space`, which holds what is `saved`.
     pub fn new(space: Range<u64>, saved: Saved) -> Self {
-        let (mut extents, mut free_from, mut kept) = (Self::default(), space.start, Vec::new());
-        for (place, object, offset, len) in saved.0 {
-            let end = place.saturating_add(u64::from(len).next_multiple_of(PAGE_BYTES));
-            if free_from <= place && place < end && end <= space.end {
-                extents.holes.free(free_from..place);
-                free_from = end;
-                kept.push((offset, object, place, len));
+        let end_of = |&(place, .., len): &SavedExtent| {
+            place.saturating_add(u64::from(len).next_multiple_of(PAGE_BYTES))
+        };
+        let mut by_place = BTreeMap::<u64, (usize, SavedExtent)>::new();
+        for (age, new @ (place, ..)) in saved.0.into_iter().enumerate() {
+            while let Some((&old, (_, extent))) = by_place.range(..end_of(&new)).next_back()
+                && place < end_of(extent)
+            {
+                by_place.remove(&old);
+            }
+            if space.start <= place && place < end_of(&new) && end_of(&new) <= space.end {
+                by_place.insert(place, (age, new));
             }
         }
+        let (mut extents, mut free_from) = (Self::default(), space.start);
+        for (place, (_, extent)) in &by_place {
+            extents.holes.free(free_from..*place);
+            free_from = end_of(extent);
+        }
         extents.holes.free(free_from..space.end);
-        kept.sort_unstable();
-        for (offset, object, place, len) in kept {
+        for (_, (place, object, offset, len)) in by_place.into_values().sorted_unstable() {
+            extents.forget(object, offset..offset.saturating_add(len.into()));
             extents.insert(object, offset, place, len);
         }
         extents
     }
 
-    pub fn save(&self) -> Saved {
-        let all = self.objects.iter().flat_map(|(id, object)| {
-            object.extents.iter().map(|extent| (extent.place, *id, extent.offset, extent.len))
-        });
-        Saved(all.sorted_unstable().collect())
+    pub fn object_ids(&self) -> Vec<ObjectId> {
+        self.objects.keys().copied().collect()
+    }
+
+    pub fn saved_of(&self, id: ObjectId) -> impl Iterator<Item = SavedExtent> {
+        self.overlapping(id, 0..u64::MAX).map(move |it| (it.place, id, it.offset, it.len))
     }
 
     pub fn held_bytes(&self) -> u64 {

@@ -8,6 +8,7 @@ mod elsewhere;
 mod extents;
 mod file;
 mod holes;
+mod list;
 #[cfg(target_os = "linux")]
 mod page_cache;
 mod reading;
@@ -96,7 +97,7 @@ pub struct NodeCache {
 
 impl NodeCache {
     /// Opens caches of these sizes, where 0 turns one off. The disk cache is one file in `dir`, and
-    /// starts with what [`Self::close`] left there. With no `dir` it is a temporary file.
+    /// starts with what the last process left there. With no `dir` it is a temporary file.
     ///
     /// Some blocks are never kept decoded. So where there is no disk, half of the memory stands in
     /// for it, on systems that can keep a file in memory.
@@ -217,7 +218,7 @@ impl NodeCache {
         }
     }
 
-    /// Stops writing, and leaves the disk cache for the next process that opens its directory.
+    /// Finishes the writes that wait, and stops writing.
     pub async fn close(&self) {
         if let Some(disk) = &self.disk {
             disk.close().await;

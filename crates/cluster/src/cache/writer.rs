@@ -12,7 +12,8 @@ use parking_lot::RwLockWriteGuard;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::disk::DiskState;
-use super::file;
+use super::extents::Saved;
+use super::list::List;
 
 /// How often a disk that refused a write is tried again.
 const RETRY_EVERY: Duration = Duration::from_secs(10);
@@ -36,14 +37,18 @@ pub(super) type DiskOrder = (DiskJob, Option<oneshot::Sender<()>>);
 
 pub(super) struct DiskWriter {
     shared: Arc<DiskState>,
+    list: List,
+    /// When the list last could not be written.
+    unlisted_at: Option<Instant>,
     /// The places that were free when a write failed, and last that write's own. Until that can be
     /// written they are no part of the cache, which so tells its true size to those who fill it.
     closed: Vec<Range<u64>>,
 }
 
 impl DiskWriter {
-    pub fn run(shared: Arc<DiskState>, orders: mpsc::Receiver<DiskOrder>) {
-        let (mut writer, mut tried_at) = (Self { shared, closed: Vec::new() }, Instant::now());
+    pub fn run(shared: Arc<DiskState>, list: List, orders: mpsc::Receiver<DiskOrder>) {
+        let mut writer = Self { shared, list, unlisted_at: None, closed: Vec::new() };
+        let mut tried_at = Instant::now();
         loop {
             if tried_at.elapsed() >= RETRY_EVERY {
                 writer.try_to_reopen();
@@ -51,13 +56,16 @@ impl DiskWriter {
             }
             match orders.recv_timeout(RETRY_EVERY) {
                 Ok((DiskJob::Write(write), _done)) => {
-                    if writer.write(&write).is_none() {
+                    let mut written = Saved::default();
+                    if writer.write(&write, &mut written).is_none() {
                         writer.shared.dropped_bytes.fetch_add(write.bytes.len() as u64, Relaxed);
                     }
+                    writer.note(&written);
                 }
                 Ok((DiskJob::Close, _done)) => {
-                    let saved = writer.shared.extents.read().save();
-                    if let Err(error) = file::save(&writer.shared.file, &saved) {
+                    // The log still has what was dropped since it began.
+                    let DiskWriter { shared, list, .. } = &mut writer;
+                    if let Err(error) = list.begin_with(&shared.file, &all_extents(shared)) {
                         tracing::warn!(%error, "cannot keep the disk cache for the next start");
                     }
                     return;
@@ -68,7 +76,17 @@ impl DiskWriter {
         }
     }
 
-    fn write(&mut self, &Write { object, offset, ref bytes, replaces, .. }: &Write) -> Option<()> {
+    /// Adds the extents that were just `written` to the file's list. That is only of use to the next process.
+    fn note(&mut self, written: &Saved) {
+        let Self { shared, list, unlisted_at, .. } = self;
+        if !written.0.is_empty() && unlisted_at.is_none_or(|at| at.elapsed() >= RETRY_EVERY) {
+            let added = list.add(&shared.file, written, || all_extents(shared));
+            *unlisted_at = added.is_err().then(Instant::now);
+        }
+    }
+
+    fn write(&mut self, write: &Write, written: &mut Saved) -> Option<()> {
+        let &Write { object, offset, ref bytes, replaces, .. } = write;
         let range = offset..offset.checked_add(bytes.len() as u64)?;
         if replaces {
             self.shared.extents.write().forget_within(object, range.clone());
@@ -84,6 +102,7 @@ impl DiskWriter {
                     return None;
                 }
                 self.shared.extents.write().insert(object, gap.start, place.start, len as u32);
+                written.0.push((place.start, object, gap.start, len as u32));
                 gap.start += len;
             }
         }
@@ -125,4 +144,11 @@ impl DiskWriter {
             self.shared.extents.write().holes.free(place);
         }
     }
+}
+
+/// It holds the lock for one object at a time, so that no reader waits long. Only its own thread adds extents.
+fn all_extents(shared: &DiskState) -> Saved {
+    let (objects, mut all) = (shared.extents.read().object_ids(), Vec::new());
+    objects.into_iter().for_each(|object| all.extend(shared.extents.read().saved_of(object)));
+    Saved(all)
 }
