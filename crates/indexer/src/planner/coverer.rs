@@ -8,7 +8,7 @@ use lakepin_version::RunEntry;
 use tokio::time::sleep;
 
 use super::chores::{Chores, Ended};
-use super::merger::notice;
+use super::merger::{UNHURRIED, notice};
 use super::tasks::Tasks;
 use crate::Result;
 use crate::demand::Urgency;
@@ -69,7 +69,9 @@ impl Coverer {
         let made = made?;
         let was_announced = self.announced.extract_if(.., |it| made.contains(it)).count() > 0;
         let bytes = made.iter().map(|run| run.body.size()).max().unwrap_or(0);
-        if let Some(notice) = notice(&tasks, bytes).filter(|_| !was_announced) {
+        let replaces = contents.runs.iter().any(|old| inputs.contains(&old.outline.id));
+        let times = if replaces { UNHURRIED } else { 1 };
+        if let Some(notice) = notice(&tasks, bytes, times).filter(|_| !was_announced) {
             self.announced.extend_from_slice(&made);
             self.chores.start(WHAT, inputs, tasks, sleep(notice).map(|()| Ok(made)));
             return None;

@@ -11,7 +11,7 @@ use lakepin_version::{CellDirectory, Level, SegmentEntry};
 use tokio::time::sleep;
 
 use super::chores::{Chores, Ended};
-use super::merger::notice;
+use super::merger::{UNHURRIED, notice};
 use super::tasks::Tasks;
 use super::training::train;
 use crate::Result;
@@ -102,7 +102,10 @@ impl Registrar {
         let made = made?;
         let was_announced = self.announced.extract_if(.., |it| *it == made).count() > 0;
         let stripe_bytes = made.shards_of(0).map(ObjectRef::size).sum();
-        if let Some(notice) = notice(&plan.tasks, stripe_bytes).filter(|_| !was_announced) {
+        // A stripe has several times a segment's owners.
+        let mut levels = contents.cells.iter().flat_map(|directory| &directory.levels);
+        let times = if levels.any(|old| inputs.contains(&old.id())) { 2 * UNHURRIED } else { 1 };
+        if let Some(notice) = notice(&plan.tasks, stripe_bytes, times).filter(|_| !was_announced) {
             self.announced.push(made.clone());
             self.chores.start(WHAT, inputs, plan, sleep(notice).map(|()| Ok(made)));
             return None;
