@@ -143,6 +143,7 @@ An entry whose code has been deleted says so under its title.
 | [serving](serving.md) | One model for routing, and one plan for residency | Partly replaced by [taking-turns](taking-turns.md) |
 | [one-copy-a-zone](one-copy-a-zone.md) | Three copies, and no cold call while a copy lives | Current |
 | [slow-hosts](slow-hosts.md) | A node tells of its own waits, and a light query keeps to one zone | Current |
+| [copies-in-spare-time](copies-in-spare-time.md) | One pace for copying and sending, and merges that arrive warm | Current |
 | [taking-turns](taking-turns.md) | Two warm sides, copies in idle time, and the newest query first | Partly replaced by [one-copy-a-zone](one-copy-a-zone.md) |
 | [events-at-the-peak](events-at-the-peak.md) | Faults and an overload at a measured peak, and many nodes at 800 queries a second | Current |
 | [users-rates](users-rates.md) | 800 queries and 200,000 new rows a second on one machine, beside bb048b95 | Current |

@@ -1,6 +1,5 @@
 """Nodes join, leave, lose a zone and change their key, and no query has to read the index cold."""
 
-import shutil
 import signal
 import threading
 import time
@@ -8,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
-from harness import FRAME_INDEX, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Service, eventually, frames
 from test_metrics import metrics
 
 DIMENSIONS = 64
@@ -33,11 +32,6 @@ class Zoned(Service):
 
     def total(self, name, nodes):
         return sum(metrics(self, node)[name] for node in nodes)
-
-    def wipe(self, node):
-        self.nodes[node].kill()
-        self.nodes[node].wait()
-        shutil.rmtree(self.folder / f"cache-{node}")
 
 
 @pytest.fixture(scope="module")
@@ -173,6 +167,8 @@ def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, t
 
 
 def test_a_new_node_takes_its_narrow_columns_from_its_peers(lake, table):
+    """H371."""
+
     def read_of_data_files():
         return lake.store_stats(client="newcomer", key="parquet$")["bytes_read"]
 
@@ -181,8 +177,13 @@ def test_a_new_node_takes_its_narrow_columns_from_its_peers(lake, table):
         service.wipe(2)
         service.start_node(2, AWS_ACCESS_KEY_ID="newcomer")
         await_copies(service, [2])
-        with known_bug("H371", "bytes of data files"):
-            assert not (read := read_of_data_files()), f"it read {read} bytes of data files"
+        for node in 0, 1:
+            service.wipe(node)
+        eventually(lambda: metrics(service, 2)[MEMBERS] == 1)
+        service.await_ready(2)
+        rows = service.search(table, node=2, select=["frame_id", "model"], limit=10_000)["hits"]
+        assert [hit["row"]["frame_id"] for hit in rows] == list(range(10_000))
+        assert read_of_data_files() == 0
 
 
 def test_a_node_that_is_stopped_answers_until_the_others_have_its_share(lake, table):
@@ -269,3 +270,20 @@ def test_a_small_table_lies_on_sixteen_nodes_until_its_load_calls_for_replicas(
                 return holders() > 20
 
             eventually(spreads_under_load)
+
+
+def test_a_first_node_whose_disk_holds_only_a_part_of_a_shard_answers(lake):
+    """H890. Some of these disks hold what searches read of a shard, but not the rest."""
+    name = "robots.large"
+    shape = "--rows=300000", "--dimensions=128", "--file-rows=25000"
+    lake.lakepin("sandbox", "write", name, "--location=s3://lake/robots/large", *shape)
+    with Service(lake, nodes=1) as service:
+        columns = "--vector=embedding", "--filter=frame_id", "--max-segment-rows=60000"
+        lake.lakepin("index", "create", name, *columns, "--wait")
+        eventually(lambda: service.status(name)["segments"])
+        eventually(lambda: service.status(name)["uncovered_segments"] == 0)
+    for kib in 800, 1200, 1800, 2400:
+        with Service(lake, nodes=1, indexers=0, disk=f"{kib}KiB") as service:
+            eventually(lambda: metrics(service).get(COPIED))
+            like = {"like": "frame_id = 30011"}
+            assert service.search(name, vector=like, deadline_ms=20_000)["hits"]

@@ -8,10 +8,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::Patience;
-use lakepin_cluster::{Charge, Cluster, Handler, LifeStage, NodeCache};
+use lakepin_cluster::{Charge, Cluster, Handler, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
-use lakepin_serving::residency::{BUSY_FROM, SendPace};
+use lakepin_serving::residency::BUSY_FROM;
 use lakepin_serving::routing::Router;
 use parking_lot::Mutex;
 
@@ -25,10 +25,10 @@ use crate::failure::{Failure, Result};
 use crate::follow::FollowedTables;
 use crate::key_lists::KeyLists;
 use crate::leaf::Searcher;
-use crate::mount::{COPY_CHUNK_BYTES, PartKind, home_id};
+use crate::mount::{PartKind, home_id};
 use crate::parking::Parking;
 use crate::protocol::{Call, Stock};
-use crate::residency::{Need, Residency, chunk_for_peer};
+use crate::residency::{Need, Residency, Sender, SenderState};
 use crate::sampler::{RecallSampler, start_recall_counts};
 
 /// One stateless query node.
@@ -40,7 +40,7 @@ pub struct Node {
     pub(crate) books: Arc<Books>,
     pub(crate) peers: Peers,
     pub(crate) router: Arc<Mutex<Router>>,
-    chunk_pace: Mutex<SendPace>,
+    sender: Sender,
     searcher: Searcher,
     pub(crate) recall: RecallSampler,
     pub(crate) parking: Parking,
@@ -60,7 +60,7 @@ impl Node {
         let fetcher = Fetcher::new(cache.clone());
         let admission = Admission::start();
         let peers = Peers::new(cluster.clone());
-        let residency = Residency::start(cluster.clone(), cache.clone(), fetcher.clone());
+        let (residency, sender) = Residency::start(cluster.clone(), cache.clone(), fetcher.clone());
         let node = Arc::new(Self {
             searcher: Searcher::start(cache.clone(), admission.clone(), &fetcher),
             key_lists: KeyLists::new(cache.clone(), admission.clone(), peers.clone()),
@@ -69,7 +69,7 @@ impl Node {
             tables: FollowedTables::start(catalog, peers.clone(), cache.clone(), residency),
             peers,
             router: Arc::new(Mutex::new(Router::new(cluster.me(), Instant::now()))),
-            chunk_pace: Mutex::default(),
+            sender,
             cluster,
             cache,
             recall: RecallSampler::default(),
@@ -118,18 +118,12 @@ impl Node {
         self.admission.cores.compute(is_brief, compute).await
     }
 
-    /// Waits until the node may send so many `bytes` of a copy, if it keeps queries waiting.
-    async fn turn_to_send(&self, bytes: u64) -> Result<()> {
-        if self.admission.wait_for_core() >= BUSY_FROM
-            && self.tables.all().iter().any(|table| table.share.is_relied_on())
-        {
-            let (bytes, cores) = (bytes.min(COPY_CHUNK_BYTES), self.cluster.size().cores);
-            let is_joining = self.cluster.stage() == LifeStage::Joining;
-            let at = self.chunk_pace.lock().take(bytes, cores, is_joining, Instant::now());
-            let refusal = || ErrorCode::Overloaded.because("the node is too busy to send copies");
-            tokio::time::sleep_until(at.ok_or_else(refusal)?.into()).await;
+    fn sender_state(&self) -> SenderState {
+        SenderState {
+            is_relied_on: self.tables.all().iter().any(|table| table.share.is_relied_on()),
+            is_busy: self.admission.wait_for_core() >= BUSY_FROM,
+            stage: self.cluster.stage(),
         }
-        Ok(())
     }
 
     async fn answer(self: &Arc<Self>, call: Call, spare: Vec<u32>) -> Result<Bytes> {
@@ -178,9 +172,11 @@ impl Node {
                 items.retain(|item| tables.iter().any(|table| table.share.holds(*item)));
                 Ok(reply(items))
             }
-            Call::Chunk { object, range } => {
-                self.turn_to_send(range.end.saturating_sub(range.start)).await?;
-                Ok(chunk_for_peer(&self.cache, object, range).await)
+            Call::Chunk { object, range, urgency } => {
+                self.sender.chunk((object, range), urgency, self.sender_state()).await
+            }
+            Call::Pages { pages, urgency } => {
+                self.sender.pages(&pages, urgency, self.sender_state()).await
             }
             Call::KeyPage { list, number } => Ok(reply(self.key_lists.page(list, number)?)),
             Call::ReadsStore { table } => {

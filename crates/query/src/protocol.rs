@@ -20,6 +20,7 @@ use lakepin_segment::filter::bound::KeyRanges;
 use lakepin_segment::filter::{Grouping, KeyList, NamedList, Pick, Predicate, Selected};
 use lakepin_segment::text::{Statistics, TextQuery};
 use lakepin_segment::vector::{Approximate, CellId, Request, ScanRound, Sweep};
+use lakepin_serving::residency::Urgency;
 use lakepin_version::{Root, WantedSnapshot};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,9 @@ pub enum Call {
     /// The caller's load may call for it as a replica of a table.
     Copies { items: Vec<ObjectId>, replica_of: Option<ObjectId> },
     /// The bytes in a `range` of an object, if the node's disk has them.
-    Chunk { object: ObjectId, range: Range<u64> },
+    Chunk { object: ObjectId, range: Range<u64>, urgency: Urgency },
+    /// The first few of some `pages` of narrow columns as the node's disk has them, as a `Vec<Option<Bytes>>`.
+    Pages { pages: Vec<ObjectId>, urgency: Urgency },
     /// Whether the node can read the table's store.
     ReadsStore { table: Arc<str> },
     /// Whether the node could open the table now, if it did not have it yet.

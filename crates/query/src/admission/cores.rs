@@ -194,7 +194,8 @@ fn lane_threads() -> usize {
     SPARE_THREADS + machine_cores()
 }
 
-fn machine_cores() -> usize {
+/// Those that the process may run on.
+pub fn machine_cores() -> usize {
     available_parallelism().map_or(1, usize::from)
 }
 

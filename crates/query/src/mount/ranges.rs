@@ -144,7 +144,7 @@ impl Ranges {
         &self,
         object: ObjectId,
         ranges: &[Range<u64>],
-        urgency: Urgency,
+        (urgency, chunk_bytes): (Urgency, u64),
         read: impl Fn(Range<u64>) -> F + Copy,
     ) -> Result<()> {
         let (_under_way, copy) = watch::channel(());
@@ -167,8 +167,8 @@ impl Ranges {
             Urgency::Spare => &self.spare_copy_turns,
         };
         let chunks_of = |&Range { start, end }: &Range<u64>| {
-            let starts = (start..end).step_by(COPY_CHUNK_BYTES as usize);
-            starts.map(move |start| start..end.min(start + COPY_CHUNK_BYTES))
+            let starts = (start..end).step_by(chunk_bytes as usize);
+            starts.map(move |start| start..end.min(start + chunk_bytes))
         };
         let chunks = stream::iter(Vec::from_iter(ranges.iter().flat_map(chunks_of)));
         let copy_chunk = |chunk: Range<u64>| async move {
@@ -196,11 +196,13 @@ impl Ranges {
         true
     }
 
-    /// Waits until a search may read a `range`, which counts for so many `bytes`, or need not.
+    /// Waits until a search may read a `range`, which counts for so many `bytes`, or need not. Only a copy that is
+    /// under way earns a ration, so without one nothing waits.
     async fn await_ration(&self, object: ObjectId, range: &Range<u64>, bytes: u64) {
         let is_rationed = || {
             let is_missing = self.missed_copy_turns.available_permits() < MISSED_CHUNKS_AT_ONCE;
-            (is_missing || self.are_all_copying.load(Relaxed)) && !self.cache.is_disk_late()
+            let is_starting = self.are_all_copying.load(Relaxed) && !self.copies.lock().is_empty();
+            (is_missing || is_starting) && !self.cache.is_disk_late()
         };
         let paid = async {
             let _first_in_line = self.line.lock().await;
@@ -293,10 +295,12 @@ mod tests {
 
         let blocks = 0..1000;
         let turn = ranges.missed_copy_turns.acquire_many(MISSED_CHUNKS_AT_ONCE as u32).await;
-        let mut copy =
-            pin!(ranges.copy(id, std::slice::from_ref(&blocks), Urgency::Missed, |chunk| {
-                ranges.read(id, chunk)
-            }));
+        let mut copy = pin!(ranges.copy(
+            id,
+            std::slice::from_ref(&blocks),
+            (Urgency::Missed, 1000),
+            |chunk| { ranges.read(id, chunk) }
+        ));
         assert!(futures::poll!(&mut copy).is_pending());
         assert!(!ranges.await_copy(&vec![(other, 0..10)]).await);
         let mut wait = pin!(ranges.await_copy(&wave));

@@ -7,15 +7,17 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cells::{Shard, ShardSupplement, Tree};
 use lakepin_segment::RowSet;
 use lakepin_version::{CellDirectory, Root};
-use tokio::task::{block_in_place, spawn_blocking};
+use parking_lot::Mutex;
+use tokio::task::block_in_place;
 
 use super::Objects;
+use crate::admission::cores;
 use crate::failure::Result;
 
 /// A directory has at least so many copies of its stripes together, if its size allows. It takes about a third
@@ -93,15 +95,14 @@ impl MountedStripe {
             let supplements = try_join_all(copy.supplements.iter().map(open_all).collect_vec());
             let (tree, shards, supplements) =
                 tokio::try_join!(objects.open(copy.tree, Tree::open), shards, supplements)?;
-            let find = |shard: &Arc<Shard>| {
-                let (shard, tree) = (shard.clone(), tree.clone());
-                spawn_blocking(move || shard.find_inward_marks(&tree))
-            };
-            // A shard whose task has failed is left to the first search.
-            stream::iter(shards.clone())
-                .for_each_concurrent(at_once, |it| find(&it).map(drop))
-                .await;
-            block_in_place(|| Shard::join_marks(shards.iter().map(Arc::as_ref), JOINED_MARK_BYTES));
+            // Further threads get this one's priority, which is low unless queries wait.
+            let due = Mutex::new(shards.iter());
+            let next = || due.lock().next();
+            let find = || std::iter::from_fn(next).for_each(|it| it.find_inward_marks(&tree));
+            block_in_place(|| {
+                cores::on_threads(at_once.min(shards.len()).min(cores::machine_cores()), &find);
+                Shard::join_marks(shards.iter().map(Arc::as_ref), JOINED_MARK_BYTES);
+            });
             Ok(Self { tree, number: copy.number, shards, supplements })
         };
         objects.mounts.get_or_open(copy.mount_key(), open).await

@@ -10,7 +10,7 @@ use lakepin_serving::residency::{Lane, ResidencyJob, Role, Urgency};
 
 use super::held_signs::SegmentSigns;
 use super::owned_files::OwnedFiles;
-use super::sources::{Sources, WantedObject};
+use super::sources::{Route, Sources, WantedObject};
 use crate::admission::cores;
 use crate::failure::Result;
 use crate::mount::{Objects, Part, shards_at_once};
@@ -45,6 +45,8 @@ pub struct Copied {
     pub is_short_of_room: bool,
     /// Whether queries fetch their rows elsewhere meanwhile.
     pub can_wait: bool,
+    /// The nodes that may have them.
+    pub holders: Route,
 }
 
 /// Those that copy narrow columns. Many segments can have the same file, and all who use one of these
@@ -127,10 +129,13 @@ impl Missing {
             }
             Chore::LoadSigns(signs) => signs.load().boxed(),
             Chore::MountPageMaps(files, _) => files.mount_page_maps(sources, urgency).boxed(),
-            Chore::CopyColumns(files, count, Copied { projection, is_short_of_room, can_wait }) => {
+            Chore::CopyColumns(files, count, copied) => {
+                let Copied { projection, is_short_of_room, can_wait, holders } = copied;
                 let fetcher = if can_wait { &fetchers.patient } else { &fetchers.prompt }.clone();
                 let fetcher = if is_short_of_room { fetcher.short_of_room() } else { fetcher };
-                files.copy_columns(fetcher, projection, count, sources, urgency).boxed()
+                files
+                    .copy_columns((fetcher, projection), count, (sources, holders), urgency)
+                    .boxed()
             }
         }
     }

@@ -1,10 +1,8 @@
 //! How busy this process is.
-//!
-//! Its waits for a core count like its work. The kernel, a proxy and the host take cores too, so a
-//! process can be starved while it uses under half of them.
 
 use std::time::{Duration, Instant};
 
+use lakepin_serving::residency::CoreUse;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -13,8 +11,11 @@ use crate::admission::thread_clock;
 /// A shorter time would show single queries.
 const SHORTEST_SPAN: Duration = Duration::from_millis(250);
 
-/// Holds the counts at which the present span began, and the cores that the last one wanted.
-pub struct CpuUsage(Mutex<(Counts, f64)>);
+/// A rise counts at once, but a fall takes about this long. Copies would otherwise come in bursts.
+const FALLING: Duration = Duration::from_secs(1);
+
+/// Holds the counts at which the present span began, and what the earlier ones have shown.
+pub struct CpuUsage(Mutex<(Counts, CoreUse)>);
 
 struct Counts {
     at: Instant,
@@ -25,21 +26,29 @@ struct Counts {
 
 impl Default for CpuUsage {
     fn default() -> Self {
-        Self(Mutex::new((Counts::now(), 0.0)))
+        Self(Mutex::new((Counts::now(), CoreUse::default())))
     }
 }
 
 impl CpuUsage {
-    /// The cores that it has used or waited for, on average since an earlier call.
-    pub fn busy_cores(&self) -> f64 {
-        let (before, cores) = &mut *self.0.lock();
+    /// What it has used or waited for, on average since an earlier call.
+    pub fn recent(&self) -> CoreUse {
+        let (before, usage) = &mut *self.0.lock();
         if before.at.elapsed() >= SHORTEST_SPAN {
             let now = Counts::now();
-            let wanted = now.worked - before.worked + now.waited.saturating_sub(before.waited);
-            *cores = wanted.div_duration_f64(now.at - before.at);
+            let span = now.at - before.at;
+            let [worked, waited] =
+                [now.worked - before.worked, now.waited.saturating_sub(before.waited)]
+                    .map(|time| time.div_duration_f64(span));
+            let kept = match worked + waited < usage.wanted() {
+                true => (-span.div_duration_f64(FALLING)).exp(),
+                false => 0.0,
+            };
+            usage.worked = worked + kept * (usage.worked - worked);
+            usage.waited = waited + kept * (usage.waited - waited);
             *before = now;
         }
-        *cores
+        *usage
     }
 }
 
@@ -76,7 +85,7 @@ mod tests {
             (0..3 * cores).for_each(|_| _ = scope.spawn(spin));
             let is_counted = (0..400).any(|_| {
                 thread::sleep(SHORTEST_SPAN);
-                usage.busy_cores() > 1.5 * cores as f64
+                usage.recent().wanted() > 1.5 * cores as f64
             });
             has_ended.store(true, Relaxed);
             is_counted

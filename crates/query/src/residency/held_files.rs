@@ -12,6 +12,7 @@ use lakepin_version::SegmentEntry;
 use super::chore::{Chore, Copied, Missing};
 use super::claims::Released;
 use super::owned_files::{Measured, OwnedFiles};
+use super::sources::Route;
 use crate::mount::{Version, View};
 use crate::protocol::{Selection, Stock};
 
@@ -40,6 +41,7 @@ pub struct HeldFiles {
 /// Some files, for which there are two wants: their page maps, and their narrow columns.
 struct WantedFiles {
     segment: ObjectId,
+    route: Route,
     has_moved: bool,
     can_wait: bool,
     files: Arc<OwnedFiles>,
@@ -57,7 +59,7 @@ impl HeldFiles {
         &mut self,
         newest: &Arc<Version>,
         leaving: Option<&Version>,
-        segments: impl Iterator<Item = (&'a SegmentEntry, Role)>,
+        segments: impl Iterator<Item = (&'a SegmentEntry, Role, &'a Route)>,
     ) -> impl Iterator<Item = Want> {
         let view = View::current(newest);
         let columns = view.selection(view.default_fields());
@@ -69,6 +71,7 @@ impl HeldFiles {
             projection,
             is_short_of_room,
             can_wait: false,
+            holders: Route::default(),
         });
         let found_for = Some((columns, is_short_of_room));
         if self.found_for != found_for {
@@ -82,7 +85,7 @@ impl HeldFiles {
         let shared = leaving.filter(|_| newest.shared_lists.is_empty()).unwrap_or(newest);
         self.wanted.clear();
         self.is_serving = newest.objects.peers.cluster.stage() == LifeStage::Serving;
-        for (segment, role) in segments {
+        for (segment, role, route) in segments {
             let id = list_id(segment);
             if self.by_list.contains_key(&id) {
                 continue;
@@ -100,6 +103,7 @@ impl HeldFiles {
             let page_maps_id = files.page_maps_id();
             self.wanted.push(WantedFiles {
                 segment: segment.segment.id,
+                route: route.clone(),
                 has_moved,
                 can_wait,
                 files: files.clone(),
@@ -153,6 +157,7 @@ impl HeldFiles {
         let (mut files_so_far, mut granted) = (0, HashMap::default());
         for &WantedFiles {
             segment,
+            ref route,
             has_moved,
             can_wait,
             ref files,
@@ -179,8 +184,9 @@ impl HeldFiles {
                 &mut self.released,
             ) && let Some(copied) = &self.copied
             {
-                let chore =
-                    Chore::CopyColumns(files.clone(), count, Copied { can_wait, ..copied.clone() });
+                let holders = if has_moved { route.clone() } else { Route::default() };
+                let copied = Copied { can_wait, holders, ..copied.clone() };
+                let chore = Chore::CopyColumns(files.clone(), count, copied);
                 let delays_readiness = delays_readiness && role == Role::Answers;
                 // Busy cores would starve the copy, while each fetch decodes whole pages for lack of it.
                 let is_missed = has_moved && !can_wait && self.is_serving;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cluster::{LifeStage, NodeCache, NodeId};
+use lakepin_cluster::{LifeStage, NodeCache};
 use lakepin_serving::placement::{LEAST_OWNERS, Standing};
 use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
 use lakepin_version::SegmentEntry;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
 use super::share::TakenCalls;
-use super::sources::WantedObject;
+use super::sources::{Route, WantedObject};
 use crate::mount::{MountedSegment, Objects, OpenFile, Part, PartKind, Retainer, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
@@ -27,8 +27,6 @@ const MOUNTED_PERCENT: u64 = 150;
 /// Commits and merges keep taking a little room and giving it back. So a spare copy that has lost its
 /// room is mended only once it has had it again for this long.
 const DISPLACED_FOR: Duration = Duration::from_secs(60);
-
-type Route = Arc<[NodeId]>;
 
 /// Where this node stands on the route of a part.
 #[derive(Clone)]
@@ -157,6 +155,7 @@ impl HeldParts {
         self.parts = roles
             .sorted_by_key(|(_, role, urgency, _)| (*role != Role::WillAnswer, *role, *urgency))
             .collect();
+        let owners = newest.placement(PartKind::Segment).spread().copies();
         let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
             let old_objects = &old_objects;
             let wanted = move |object: ObjectRef| {
@@ -171,6 +170,8 @@ impl HeldParts {
                     WantedObject {
                         object,
                         urgency,
+                        is_served: !role.is_future(),
+                        owners,
                         route: route.clone(),
                         is_shard,
                         is_whole: true,
@@ -195,11 +196,11 @@ impl HeldParts {
 
     /// The segments whose files the node has a use for, of those that it has just wanted. The files of a
     /// spare copy wait for that, and so for idle time.
-    pub fn segments(&self) -> impl Iterator<Item = (&SegmentEntry, Role)> {
-        self.parts.iter().filter_map(move |&(ref part, role, urgency, _)| {
+    pub fn segments(&self) -> impl Iterator<Item = (&SegmentEntry, Role, &Route)> {
+        self.parts.iter().filter_map(move |&(ref part, role, urgency, ref route)| {
             let Part::Segment(entry) = part else { return None };
             let waits = urgency == Urgency::Spare && self.lacks_planned(entry.segment);
-            (role != Role::HasCopy && !waits).then_some((entry, role))
+            (role != Role::HasCopy && !waits).then_some((entry, role, route))
         })
     }
 

@@ -12,8 +12,10 @@ mod held_signs;
 mod holdings;
 mod owned_files;
 mod reconciler;
+mod sending;
 mod share;
 mod sources;
+mod spare_time;
 
 use std::sync::Arc;
 
@@ -21,11 +23,14 @@ use lakepin_cluster::{Cluster, NodeCache};
 use lakepin_pages::Fetcher;
 use tokio::sync::{Notify, mpsc};
 
+pub use sending::{Sender, SenderState};
 pub use share::{Need, NodeShare};
-pub use sources::chunk_for_peer;
 
+use crate::calls::Peers;
 use crate::mount::Objects;
 use reconciler::Reconciler;
+use sources::Sources;
+use spare_time::SpareTime;
 
 /// The way to a node's reconciler.
 pub struct Residency {
@@ -34,10 +39,14 @@ pub struct Residency {
 }
 
 impl Residency {
-    pub fn start(cluster: Arc<Cluster>, cache: Arc<NodeCache>, fetcher: Fetcher) -> Self {
+    /// Also returns what sends the node's copies to its peers, at the pace at which it makes its own.
+    pub fn start(cluster: Arc<Cluster>, cache: Arc<NodeCache>, fetcher: Fetcher) -> (Self, Sender) {
         let ((new_shares, added), replan) = (mpsc::unbounded_channel(), Arc::<Notify>::default());
-        tokio::spawn(Reconciler::new(cluster, cache, fetcher).run(added, replan.clone()));
-        Self { new_shares, replan }
+        let spare_time = SpareTime::new(cluster.clone());
+        let sources = Sources::new(Peers::new(cluster.clone()), spare_time.clone());
+        let reconciler = Reconciler::new(cluster, cache.clone(), fetcher, sources);
+        tokio::spawn(reconciler.run(added, replan.clone()));
+        (Self { new_shares, replan }, Sender { cache, spare_time })
     }
 
     /// The node's share of one more table. The reconciler learns of it when it first wants a version.

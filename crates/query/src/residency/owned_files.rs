@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::claims::{Claim, Released};
-use super::sources::Sources;
+use super::sources::{Holders, Route, Sources};
 use crate::failure::Result;
 use crate::mount::{Files, Objects, OpenFile, Retainer};
 
@@ -310,13 +310,12 @@ impl OwnedFiles {
         (held.copied < count).then_some(count)
     }
 
-    /// Copies the narrow columns of the first `count` files to the disk.
+    /// Copies the narrow columns of the first `count` files to the disk, from the `holders` if it can.
     pub async fn copy_columns(
         self: Arc<Self>,
-        fetcher: Fetcher,
-        projection: Projection,
+        (fetcher, projection): (Fetcher, Projection),
         count: usize,
-        sources: Arc<Sources>,
+        (sources, holders): (Arc<Sources>, Route),
         urgency: Urgency,
     ) -> Result<()> {
         self.open_list(&sources, urgency).await?;
@@ -327,18 +326,19 @@ impl OwnedFiles {
             pages.resize(pages.len().max(count), None);
             pages.iter().take(count).positions(Option::is_none).collect_vec()
         };
+        let holders = Holders::among(&holders, self.objects.peers.cluster.me());
         let copy =
-            |file| self.copy_file(&fetcher, &projection, file, sources.turn_at_store(urgency));
+            |file| self.copy_file((&fetcher, &projection), file, (&sources, &holders), urgency);
         let copies = stream::iter(missing).map(copy).buffer_unordered(Lane::Columns.width());
         copies.fold(Ok(()), async |all, one| all.and(one)).await
     }
 
     async fn copy_file(
         &self,
-        fetcher: &Fetcher,
-        projection: &Projection,
+        (fetcher, projection): (&Fetcher, &Projection),
         file: usize,
-        turn_at_store: impl Future<Output = ()>,
+        (sources, holders): (&Sources, &Holders),
+        urgency: Urgency,
     ) -> Result<()> {
         let open = OpenFile::mount(&self.objects, self.entry(file)).await?;
         let pages = fetcher.narrow_pages(open.mapped(), projection);
@@ -348,13 +348,18 @@ impl OwnedFiles {
             Some(place) => *place = Some(claim.clone()),
             None => return Ok(()),
         }
-        if pages.iter().any(|page| self.objects.ranges.cache.disk_room_of(*page) == 0) {
-            turn_at_store.await;
+        let cache = &self.objects.ranges.cache;
+        let lacking = || pages.iter().copied().filter(|page| cache.disk_room_of(*page) == 0);
+        sources.copy_pages(cache, holders, &lacking().collect_vec(), urgency).await;
+        if lacking().next().is_some() {
+            sources.turn_at_store(urgency).await;
         }
-        let written = HashMap::from_iter(fetcher.warm(open.mapped(), projection).await?.pages);
+        let warmed = fetcher.warm(open.mapped(), projection).await?;
+        sources.turn_for(warmed.cost.bytes, urgency, &[]).await;
+        let written = HashMap::from_iter(warmed.pages);
         let room = |page: &ObjectId| match written.get(page) {
             Some(&bytes) => NodeCache::room_for(bytes),
-            None => self.objects.ranges.cache.disk_room_of(*page),
+            None => cache.disk_room_of(*page),
         };
         let bytes = pages.iter().map(room).sum();
         let held = &mut *self.held.lock();

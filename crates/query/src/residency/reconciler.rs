@@ -18,7 +18,6 @@ use super::chore::{ChoreKey, Fetchers, Missing};
 use super::holdings::Holdings;
 use super::share::NodeShare;
 use super::sources::Sources;
-use crate::calls::Peers;
 use crate::failure::{Failure, Result};
 
 /// What is neither planned nor used is unmounted after one or two of these.
@@ -50,9 +49,14 @@ pub struct Reconciler {
 }
 
 impl Reconciler {
-    pub fn new(cluster: Arc<Cluster>, cache: Arc<NodeCache>, fetcher: Fetcher) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        cache: Arc<NodeCache>,
+        fetcher: Fetcher,
+        sources: Arc<Sources>,
+    ) -> Self {
         Self {
-            sources: Sources::new(Peers::new(cluster.clone())),
+            sources,
             cluster,
             cache,
             fetchers: Fetchers::new(fetcher),

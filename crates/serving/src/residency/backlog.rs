@@ -6,18 +6,15 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use lakepin_cluster::Members;
+use serde::{Deserialize, Serialize};
 
 use super::Role;
+use crate::placement::LEAST_OWNERS;
 
 /// A job that has failed waits this long before it is tried again.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A job that has succeeded and is wanted again has been undone by an eviction, and may be again.
 const REST_AFTER_SUCCESS: Duration = Duration::from_secs(5);
-
-/// About what a core takes in, if it does nothing else.
-const BYTES_PER_CORE_SECOND: f64 = 250e6;
-/// No copy that can wait takes more bytes a second for each core.
-const MOST_RATE: f64 = 128e6;
 
 /// A kind of work, with its own bound on how much is under way.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,7 +47,7 @@ impl Lane {
 }
 
 /// Who waits for a job. Each urgency has its own windows, so that none queues behind a lesser one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// Queries are reading the store for lack of it.
     Missed,
@@ -63,6 +60,9 @@ pub enum Urgency {
 }
 
 impl Urgency {
+    /// How many there are.
+    pub const COUNT: usize = Self::Spare as usize + 1;
+
     /// That of something which queries may have `missed`, and which may be `new` in the next version.
     pub fn of(missed: bool, new: bool) -> Self {
         match (missed, new) {
@@ -89,25 +89,16 @@ impl Urgency {
         self != Self::Missed
     }
 
-    /// Whether it takes its [`Self::least_time`]. The first copies of such a start hold up no query.
+    /// Whether it comes at its node's [`CopyPace`](super::CopyPace). The first copies of such a start hold up no query.
     pub fn is_paced(self, members: &Members, is_first_owner: bool) -> bool {
         self.yields() && (members.is_serving() || !is_first_owner)
     }
 
-    /// The least time that a node with so many `cores` takes for so many `bytes` of such copies. They
-    /// take CPU time, so they slow down as its process comes to use or wait for more `busy_cores`.
-    ///
-    /// A spare copy all but stops on a node that is as busy as each is after a zone's loss. It still
-    /// restores what a lost node had within hours.
-    pub fn least_time(self, bytes: u64, cores: u16, busy_cores: f64) -> Duration {
-        let (fills_up_to, least_rate) = match self {
-            Self::Missed | Self::Awaited => return Duration::ZERO,
-            Self::Later => (1.0, 16e6),
-            Self::Spare => (0.6, 2e6),
-        };
-        let cores = f64::from(cores.max(1));
-        let rate = (fills_up_to - busy_cores / cores) * BYTES_PER_CORE_SECOND;
-        Duration::from_secs_f64(bytes as f64 / rate.clamp(least_rate, MOST_RATE) / cores)
+    /// What it tells the peer that it copies from. The few `holders` of a part that `is_served` bear all
+    /// of its queries, and only this copy can relieve them. That is always so with no more `owners` than two.
+    pub fn at_sender(self, is_served: bool, owners: usize, holders: usize) -> Self {
+        let relieves = is_served && (owners <= LEAST_OWNERS || holders < LEAST_OWNERS);
+        if relieves { self.min(Self::Awaited) } else { self }
     }
 }
 

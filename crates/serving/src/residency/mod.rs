@@ -10,20 +10,21 @@ mod pace;
 mod plan;
 mod ration;
 mod settling;
+mod spare_time;
 
 pub use asked::{Asked, Demand};
 pub use backlog::{Backlog, Lane, ResidencyJob, Urgency};
-pub use pace::{ReadPace, SendPace};
+pub use pace::ReadPace;
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_lacking, room_left};
 pub use ration::{READING_BYTES, Ration};
 pub use settling::Settling;
+pub use spare_time::{CopyPace, CoreUse};
 
 use std::time::Duration;
 
 /// A node plans at least this often, which mends what failed or was evicted.
 pub const PLAN_EVERY: Duration = Duration::from_secs(2);
-/// A node whose calls wait this long for a core sends copies at a [`SendPace`]. After a fault, the warm nodes
-/// are also the busiest.
+/// A node whose calls wait this long for a core sends even the copies that cannot wait at its [`CopyPace`].
 pub const BUSY_FROM: Duration = Duration::from_millis(10);
-/// A copy that such a node has refused asks again after this long.
+/// A copy that has got no turn asks again after this long.
 pub const BUSY_PEER_PAUSE: Duration = Duration::from_millis(250);

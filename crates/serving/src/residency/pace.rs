@@ -1,11 +1,9 @@
-//! How fast a node reads the store, and sends copies, for what no query is waiting for.
+//! How fast a node reads the store for what no query is waiting for.
 //!
 //! A store limits the requests of all its clients together, and tells of the limit only by refusing
 //! some, those of queries too. So such reads start slowly, speed up, and give way at the first refusal.
 
 use std::time::{Duration, Instant};
-
-use super::{BUSY_PEER_PAUSE, Urgency};
 
 /// Reads a second: after a rest at most, and at any time at least and at most.
 const FIRST_RATE: f64 = 16.0;
@@ -61,30 +59,6 @@ impl ReadPace {
         let lateness = (now - self.next_at).min(Duration::from_millis(10));
         self.next_at = now - lateness + Duration::from_secs_f64(1.0 / self.per_second);
         Ok(())
-    }
-}
-
-/// The turns of the chunks that a busy node sends to its peers. Only copies can relieve it, so it
-/// does send them, but no faster than two peers of its size would take them in.
-#[derive(Default)]
-pub struct SendPace {
-    next_at: Option<Instant>,
-}
-
-impl SendPace {
-    /// When a node with so many `cores` may send so many `bytes`. It refuses them if that is far off,
-    /// or if it `is_joining` itself. While all nodes start, further copies can wait.
-    pub fn take(
-        &mut self,
-        bytes: u64,
-        cores: u16,
-        is_joining: bool,
-        now: Instant,
-    ) -> Option<Instant> {
-        let at = Some(self.next_at.map_or(now, |at| at.max(now)))
-            .filter(|at| !is_joining && *at < now + BUSY_PEER_PAUSE)?;
-        self.next_at = Some(at + Urgency::Later.least_time(bytes, cores, 0.0) / 2);
-        Some(at)
     }
 }
 

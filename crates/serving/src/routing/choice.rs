@@ -269,7 +269,16 @@ impl<'a, R: Routes> Chooser<'a, R> {
             (node, handicap + queue, queue)
         };
         let readers = placement.readers(part).filter(|node| !is_cut_off || *node != router.me);
-        let readers = readers.filter(|node| self.is_free(*node)).map(delays);
+        let mut readers = readers.filter(|node| self.is_free(*node)).collect_vec();
+        // An owner with room is making its copy already, and may lack only the last of a stripe's levels.
+        let is_at_it = |node: &NodeId| {
+            placement.owners(part).contains(node)
+                && matches!(router.copies.lack(*node, routes.id(item), *now), Some((Lack::Copy, _)))
+        };
+        if !placement.is_short_of_room() && readers.iter().any(is_at_it) {
+            readers.retain(|node| placement.owners(part).contains(node));
+        }
+        let readers = readers.into_iter().map(delays);
         let quicker = |best @ (_, to_beat, _), next @ (_, delay, queue)| {
             if delay + queue + margin < to_beat { next } else { best }
         };

@@ -34,15 +34,13 @@ pub struct Disk {
     /// When its link is next free, for queries, for copies and for what it sends.
     pub link_free_at: [Time; 3],
     pub pace: Option<ReadPace>,
-    pub send_pace: SendPace,
+    pub copy_pace: CopyPace,
     /// The bytes that its queries have asked of the store and still hold.
     pub cold_bytes: u64,
     /// Whether some plan has found nothing missing but what the next version adds.
     pub has_its_share: bool,
     /// The segments that it is to answer for, once it has planned with its peers and the store.
     pub answers_for: Option<Vec<u32>>,
-    /// When the copies of each urgency may go on.
-    resume_at: BTreeMap<Urgency, Time>,
     ration: Ration,
     /// What the last plan has left for segments that queries may come to miss, if there has been one.
     room: Option<u64>,
@@ -57,6 +55,8 @@ pub struct Disk {
 struct Copy {
     number: u32,
     urgency: Urgency,
+    /// What it tells its peer.
+    at_sender: Urgency,
     /// How far it has read.
     offset: u64,
     chunk: u64,
@@ -81,7 +81,8 @@ impl Disk {
             return false;
         }
         let is_missed = |copy: &Copy| copy.urgency == Urgency::Missed;
-        !(self.copies_with_all || self.copies.values().any(is_missed)) || self.ration.take(bytes)
+        let is_starting = self.copies_with_all && !self.copies.is_empty();
+        !(is_starting || self.copies.values().any(is_missed)) || self.ration.take(bytes)
     }
 
     fn held(&self, segment: u32) -> u64 {
@@ -274,6 +275,12 @@ impl World {
             self.reaches(node, *first) && self.nodes[*first].disk.protected.contains(&key)
         };
         let holders = route.iter().filter(|peer| self.would_send((**peer, node), key, urgency));
+        let owners = self.owners_of(node, key);
+        let at_sender = urgency.at_sender(
+            self.table.new_segment() != Some(key),
+            owners,
+            holders.clone().count(),
+        );
         let holder = holders.copied().min_by_key(|peer| self.nodes[*peer].cores.delay(self.now));
         let awaits_peer = route.first().is_some_and(is_coming) || !route.contains(&node);
         if urgency.yields() && holder.is_none() && awaits_peer {
@@ -286,6 +293,7 @@ impl World {
         let copy = Copy {
             number: disk.copies_begun,
             urgency,
+            at_sender,
             offset: disk.held(key),
             chunk: 0,
             holder,
@@ -305,8 +313,8 @@ impl World {
 
     fn read_chunk(&mut self, node: usize, segment: u32) {
         let Some(copy) = self.nodes[node].disk.copies.get(&segment) else { return };
-        let (known, urgency) = (copy.holder, copy.urgency);
-        let wait = known.and_then(|peer| self.wait_for_sender(peer));
+        let Copy { holder: known, urgency, at_sender, .. } = *copy;
+        let wait = known.and_then(|peer| self.wait_for_sender(peer, at_sender));
         let holder = known.filter(|_| wait.is_some());
         let refusal = known.xor(holder).map_or(0, |it| self.nodes[it].cores.delay(self.now));
         let is_first = self.route_of(node, segment).first() == Some(&node);
@@ -331,17 +339,15 @@ impl World {
                 refusal + turns + self.read_store(node, segment, bytes, true)
             }
         };
-        let is_blind = self.has_bug(Bug::CopiesWhenBusy);
-        let busy = if is_blind { 0.0 } else { self.nodes[node].cores.busy(self.now) };
-        let (cores, it) = (self.schedule.workload.cores() as u16, &mut self.nodes[node]);
+        let (size, now) = (self.size_and_use(node), self.instant());
+        let it = &mut self.nodes[node];
         if urgency == Urgency::Missed || it.disk.copies_with_all {
             it.disk.ration.earn(bytes, it.disk.copies_with_all);
         }
         if urgency.is_paced(&it.members, is_first) {
-            let resume_at = it.disk.resume_at.entry(urgency).or_default();
-            *resume_at = self.now.max(*resume_at)
-                + urgency.least_time(bytes, cores, busy).as_micros() as Time;
-            delay = delay.max(*resume_at - self.now);
+            it.disk.copy_pace.take((bytes, urgency), size, now);
+            let ends_at = it.disk.copy_pace.free_at(urgency).unwrap_or(now);
+            delay = delay.max((ends_at - now).as_micros() as Time);
         }
         self.after(delay, node, NodeEvent::ChunkArrives { segment, copy });
     }

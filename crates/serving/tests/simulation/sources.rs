@@ -1,10 +1,11 @@
 //! Where a copy's chunks come from, and what they cost the peer that sends them.
 
 use lakepin_cluster::LifeStage;
-use lakepin_serving::residency::{BUSY_FROM, ReadPace, Urgency};
+use lakepin_serving::residency::{BUSY_FROM, CoreUse, ReadPace, Urgency};
 
 use crate::queries::SILENT_AFTER;
 use crate::schedule::{Bug, SECOND, Time, Trouble};
+use crate::table::Layout;
 use crate::world::{Node, World, index};
 
 /// A node reads this fast for its queries, as fast again for its copies, and sends as fast.
@@ -16,11 +17,18 @@ pub const REQUEST_BYTES: u64 = 4 << 20;
 const PEER_WAIT: Time = 2 * SECOND;
 
 impl World {
-    pub fn route_of(&self, node: usize, segment: u32) -> Vec<usize> {
+    fn layout_with(&self, node: usize, segment: u32) -> &Layout {
         let Node { layout, next_layout, .. } = &self.nodes[node];
         let is_new = self.table.new_segment() == Some(segment);
-        let layout = next_layout.as_ref().filter(|_| is_new).unwrap_or(layout);
-        layout.route(segment).map(index).collect()
+        next_layout.as_ref().filter(|_| is_new).unwrap_or(layout)
+    }
+
+    pub fn route_of(&self, node: usize, segment: u32) -> Vec<usize> {
+        self.layout_with(node, segment).route(segment).map(index).collect()
+    }
+
+    pub fn owners_of(&self, node: usize, segment: u32) -> usize {
+        self.layout_with(node, segment).owners(segment).count()
     }
 
     pub fn reaches(&self, node: usize, peer: usize) -> bool {
@@ -36,18 +44,27 @@ impl World {
             && self.nodes[peer].cores.delay(self.now) <= patience(urgency)
     }
 
-    /// How long `peer` takes to begin on a chunk, unless it refuses.
-    pub fn wait_for_sender(&mut self, peer: usize) -> Option<Time> {
-        let (cores, now) = (self.schedule.workload.cores() as u16, self.instant());
+    /// How long `peer` takes to begin on a chunk of this `urgency`, unless it refuses.
+    pub fn wait_for_sender(&mut self, peer: usize, urgency: Urgency) -> Option<Time> {
+        let (size, now) = (self.size_and_use(peer), self.instant());
         let it = &mut self.nodes[peer];
-        if it.cores.lag() < BUSY_FROM.as_micros() as Time {
+        let urgency = if it.stage == LifeStage::Leaving { Urgency::Awaited } else { urgency };
+        let is_busy = it.cores.lag() >= BUSY_FROM.as_micros() as Time;
+        let is_paced = is_busy || urgency.yields() && it.disk.is_relied_on(now);
+        if !is_paced {
             return Some(0);
         }
-        Some(
-            (it.disk.send_pace.take(REQUEST_BYTES, cores, it.stage == LifeStage::Joining, now)?
-                - now)
-                .as_micros() as Time,
-        )
+        let pace = &mut it.disk.copy_pace;
+        let has_turn =
+            !(is_busy && it.stage == LifeStage::Joining) && pace.has_turn_soon(urgency, now);
+        has_turn.then(|| (pace.take((REQUEST_BYTES, urgency), size, now) - now).as_micros() as Time)
+    }
+
+    /// The cores of `node`, and what it makes of them.
+    pub fn size_and_use(&self, node: usize) -> (u16, CoreUse) {
+        let is_blind = self.has_bug(Bug::CopiesWhenBusy);
+        let worked = if is_blind { 0.0 } else { self.nodes[node].cores.busy(self.now) };
+        (self.schedule.workload.cores() as u16, CoreUse { worked, waited: 0.0 })
     }
 
     /// How long `node` takes to learn that `peer` will send nothing.

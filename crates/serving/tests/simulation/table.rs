@@ -56,6 +56,11 @@ impl Layout {
         item.into_iter().flat_map(|item| self.placement.nodes(item as u32))
     }
 
+    pub fn owners(&self, segment: u32) -> impl Iterator<Item = NodeId> {
+        let item = self.segments.iter().position(|other| *other == segment);
+        item.into_iter().flat_map(|item| self.placement.owners(item as u32))
+    }
+
     pub fn receivers(&self, segment: u32) -> impl Iterator<Item = NodeId> {
         let item = self.segments.iter().rposition(|other| *other == segment);
         item.into_iter().flat_map(|item| self.placement.receivers(item as u32))
