@@ -239,6 +239,14 @@ fn a_closer_look_from_a_far_kind_of_scene() {
     hold_with(flags, "few-views:looks=far", "^like, other kind$", (138_000, 1470, 2.7));
 }
 
+/// W791. As on a large table, a stripe leaves most groups closed, and a first probe reads a small share of the marks.
+#[test]
+fn prompts_for_things_that_last_in_groups_that_are_not_opened() {
+    let flags = "--rows=1000000 --queries=60 --rule=probed_marks=1,first_cells=32,\
+        least_groups=0.5,least_entries=1,late_hits=9,late_cells=9";
+    hold_with(flags, "lasting", "^episodes of 0.3: prompt$", (52_000, 46, 4.5));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {

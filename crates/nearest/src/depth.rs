@@ -2,6 +2,9 @@
 //!
 //! Such a query may be a thing itself, as a prompt is, or be made of residuals, as a difference of rows is. The
 //! further its hits lie from the ordinary cells, the clearer a mark must be to hold one, and the fewer lists will do.
+//!
+//! A thing that lasts for a whole cell lies in that cell's offset, in a group of any rank. A large table's stripes open
+//! only a part of their groups, so the offsets are probed for it too.
 
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::{Metric, Request};
@@ -22,9 +25,17 @@ pub(crate) struct ProbeDepth<'a> {
 impl ProbeDepth<'_> {
     /// Some `shares`, made enough to find the residuals that a remote query is made of.
     pub fn for_own_residuals(&self, shares: Shares) -> Shares {
-        match self.bearings.is_remote {
-            true => self.deepened(shares, self.rule.clearness, self.rule.remote_chance),
-            false => shares,
+        self.for_own(Tier::Offsets, self.for_own(Tier::Bulk, shares))
+    }
+
+    /// The same for those of the sort that has this `bulk`.
+    fn for_own(&self, bulk: Tier, shares: Shares) -> Shares {
+        let Rule { clearness, remote_chance, offset_chance, .. } = *self.rule;
+        let chance = if bulk.is_of_offsets() { offset_chance } else { remote_chance };
+        if self.bearings.is_remote {
+            self.deepened(bulk, shares, clearness, chance)
+        } else {
+            shares
         }
     }
 
@@ -47,8 +58,12 @@ impl ProbeDepth<'_> {
         let thing_from =
             |key: f64| (length_from(key) / group_length) as f32 * self.bearings.whitened_length;
         let long = (floors[Tier::Long as usize] * floors[Tier::Longest as usize]).sqrt();
-        if thing_from(ordinary - 2.0 * deviation) <= rule.remote_lift * long {
-            shares = self.for_own_residuals(shares);
+        for (bulk, long) in
+            [(Tier::Bulk, long), (Tier::Offsets, floors[Tier::LongOffsets as usize])]
+        {
+            if thing_from(ordinary - 2.0 * deviation) <= rule.remote_lift * long {
+                shares = self.for_own(bulk, shares);
+            }
         }
         // Rows that go further its way than the query does come no nearer to it.
         if !is_dot && length_from(ordinary) > *group_length {
@@ -57,16 +72,19 @@ impl ProbeDepth<'_> {
         let thing = thing_from(ordinary);
         let cosine = thing / thing.hypot(floors[Tier::Long as usize]).max(f32::MIN_POSITIVE);
         match reach.chance(cosine, shares[Tier::Bulk as usize]) < rule.fair_chance {
-            true => self.deepened(shares, cosine, rule.faint_chance),
+            true => self.deepened(Tier::Bulk, shares, cosine, rule.faint_chance),
             false => shares,
         }
     }
 
-    /// Some `shares`, made enough to have this `chance` at a stretch's mark that has this `cosine`.
-    fn deepened(&self, mut shares: Shares, cosine: f32, chance: f32) -> Shares {
+    /// Some `shares`, made enough to have this `chance` at a mark that has this `cosine`, in a `bulk` and the
+    /// tiers of its sort.
+    fn deepened(&self, bulk: Tier, mut shares: Shares, cosine: f32, chance: f32) -> Shares {
         let is_enough = |share| self.bearings.reach.chance(cosine, share) >= chance;
-        let least = least_share(shares[Tier::Bulk as usize], is_enough).unwrap_or(1.0);
-        shares[..=Tier::Bulk as usize].iter_mut().for_each(|share| *share = share.max(least));
+        let least = least_share(shares[bulk as usize], is_enough).unwrap_or(1.0);
+        for tier in Tier::ALL.into_iter().filter(|it| it.is_of_offsets() == bulk.is_of_offsets()) {
+            shares[tier as usize] = shares[tier as usize].max(least);
+        }
         shares
     }
 }
