@@ -32,13 +32,13 @@ fn the_reference_mix() {
 
 #[test]
 fn hits_that_share_only_an_object() {
-    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (126_000, 840, 3.7));
+    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (136_000, 920, 3.7));
     hold("cameras-100", "^(new|like, (elsewhere|four models))$", (31_000, 170, 2.8));
 }
 
 #[test]
 fn other_metrics() {
-    hold("scenes:l2", "^(new|like, elsewhere)$", (120_000, 770, 4.4));
+    hold("scenes:l2", "^(new|like, elsewhere)$", (131_000, 850, 4.4));
     hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (38_000, 90, 2.9));
 }
 
@@ -49,7 +49,7 @@ fn long_vectors() {
 
 #[test]
 fn other_orders_of_rows() {
-    hold("scenes:streams", "^(new|like, elsewhere)$", (168_000, 1190, 6.1));
+    hold("scenes:streams", "^(new|like, elsewhere)$", (177_000, 1310, 6.1));
     hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (174_000, 1210, 6.7));
 }
 
@@ -158,7 +158,7 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (430_000, 3080, 6.5));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (631_000, 5240, 8.4));
 }
 
 /// W143.
@@ -172,14 +172,14 @@ fn episodes_that_start_alike() {
 #[test]
 fn a_larger_spread_refutes_the_curve_where_one_cell_may_not() {
     let flags = "--rows=1000000 --seed=302 --queries=40 --rule=vain_spreads=1e-8";
-    hold_with(flags, "resets", "^new$", (603_000, 5140, 6.9));
+    hold_with(flags, "resets", "^new$", (724_000, 6410, 8.7));
 }
 
 /// W580. The segments are so many that no look is taken for saving time.
 #[test]
 fn faint_glimpses_where_the_closer_look_is_dear() {
     let flags = "--rows=3000000 --segment-rows=1000 --seed=8103 --queries=60 --ranker=cheapest";
-    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (1_060_000, 6450, 6.9));
+    hold_with(flags, "faint-glimpses:l2", "^like, other stations$", (1_810_000, 14_100, 9.4));
 }
 
 /// H456.
@@ -193,14 +193,14 @@ fn leans_that_chance_supplies_cause_no_closer_look() {
 #[test]
 fn blurred_frames_of_other_scenes() {
     let flags = "--rows=1000000 --seed=303 --queries=40 --ranker=cheapest";
-    hold_with(flags, "blurs", "station", (115_000, 800, 5.8));
+    hold_with(flags, "blurs", "station", (306_000, 1980, 8.3));
 }
 
 /// W601. Of the inward marks, a search first reads the share that it would on a table of 300M rows.
 #[test]
 fn more_blurred_frames_than_a_search_first_reads_marks_of() {
     let flags = "--rows=1000000 --seed=303 --queries=40 --rule=scored_inward=0.03";
-    hold_with(flags, "blurs", "^blurred.*station", (282_000, 2560, 6.7));
+    hold_with(flags, "blurs", "^blurred.*station", (576_000, 5150, 8.7));
 }
 
 /// W601.
@@ -214,7 +214,7 @@ fn blurred_frames_among_kinds_of_scene() {
 #[test]
 fn glimpses_among_kinds_of_scene() {
     let flags = "--rows=1200000 --seed=305 --queries=80 --ranker=cheapest --stripes=2 --shards=2";
-    hold_with(flags, "views:l2:looks=2", "^like, other stations$", (245_000, 1300, 7.0));
+    hold_with(flags, "views:l2:looks=2", "^like, other stations$", (355_000, 2080, 8.8));
 }
 
 /// W810. The rule leaves a short scan and no probe or sample, so only the inward marks lead to the other hits.
@@ -230,6 +230,13 @@ fn rows_that_lean_towards_the_other_kind_of_scene() {
 fn faint_glimpses_where_an_arm_moves() {
     let flags = "--rows=1500000 --segment-rows=40000 --seed=3 --queries=60 --ranker=cheapest";
     hold_with(flags, "arm-views", "^like five", (613_000, 3690, 5.6));
+}
+
+/// W870. Few of these searches take the closer look.
+#[test]
+fn brief_glimpses_behind_the_cells_of_the_querys_own_scene() {
+    let flags = "--rows=1200000 --segment-rows=40000 --seed=13 --queries=40";
+    hold_with(flags, "brief-arm-views", "^like five", (753_000, 6440, 9.0));
 }
 
 /// W812.
@@ -251,7 +258,7 @@ fn prompts_for_things_that_last_in_groups_that_are_not_opened() {
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
     let flags = "--rows=3000000 --queries=100 --ranker=cheapest";
-    hold_with(flags, "homes-30", "^sampled", (172_000, 1290, 6.0));
+    hold_with(flags, "homes-30", "^sampled", (226_000, 2200, 7.5));
 }
 
 /// W226.

@@ -74,8 +74,8 @@ pub(crate) struct Evidence {
 pub(crate) enum Causes {
     /// Mere chance, as the directory's marks show.
     Chance,
-    /// Chance and things that recur, as those marks show.
-    Recurrence,
+    /// Chance and things, which those marks show to recur or cannot tell from the rows' drift.
+    Things,
     /// No marks tell.
     Unknown,
     /// What the stretches of a closer look leave.
@@ -143,8 +143,12 @@ pub(crate) fn judge(
     };
     let cut = cuts.take_while(|cut| promised(*cut) >= held).last().unwrap_or(evidence.cut);
     let next = gaps.at_frontier(rest.first().copied().unwrap_or(f64::INFINITY), &scored, scanned);
-    let (seen, unseen) = (chances(&next, scanned, cut), chances(&next, rest, cut));
-    let hits = promised(cut).max(evidence.hit_cells as f64).max(1.0);
+    // The ranking truly begins behind the near cells that a filter has emptied.
+    let emptied = (scanned.len() as f64 - scored.len() as f64 / gaps.share) as usize;
+    let (seen, unseen) = (chances(&next, &scanned[emptied..], cut), chances(&next, rest, cut));
+    // The signs flatter the rows that are near hits by chance, but not the things that make a long tail.
+    let flattered = if evidence.causes == Causes::Things { 0.0 } else { promised(cut) };
+    let hits = flattered.max(evidence.hit_cells as f64).max(1.0);
     let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
@@ -226,7 +230,7 @@ impl Gaps {
         let tail =
             (deviation / evidence.by_chance / rule.even_gaps).max(1.0).min(rule.longest_tail);
         let tail = match evidence.causes {
-            Causes::Recurrence | Causes::BeyondStretches => rule.tail_of_things,
+            Causes::Things | Causes::BeyondStretches => rule.tail_of_things,
             Causes::Chance | Causes::Unknown => tail,
         };
         let trust = (1.0 - rule.first_cells as f64 / count as f64).max(0.0);
@@ -369,6 +373,28 @@ mod tests {
         }
     }
 
+    /// W870. The list ends soon after the cells that have no match, while its last cells still have a fair chance.
+    #[test]
+    fn near_cells_without_a_match_do_not_excuse_a_short_list() {
+        let mut rng = fastrand::Rng::with_seed(7);
+        let mut bell = || (0..12).map(|_| rng.f64() - 0.5).sum::<f64>();
+        let far = |place: usize| 1.0 + place as f64 / 40_000.0;
+        let keys = (0..600).map(|it| f64::from(it) / 4000.0).chain((0..700).map(far)).collect_vec();
+        let bests = keys[600..].iter().map(|key| (*key, key + 0.1 * bell())).collect_vec();
+        let cut = bests.iter().map(|it| it.1).k_smallest_by(10, f64::total_cmp).last().unwrap();
+        let evidence = Evidence {
+            cut,
+            winners: vec![f64::NEG_INFINITY; 10],
+            hit_cells: 10,
+            by_chance: 1.0,
+            noise: 0.0,
+            causes: Causes::Chance,
+            last_in_reach: f64::INFINITY,
+            bests,
+        };
+        assert_eq!(judge(&keys, &[], false, &evidence, &Rule::USUAL), NextMove::RankMore);
+    }
+
     /// W144.
     #[test]
     fn gaps_that_look_like_a_bell_curve_are_not_trusted_where_residuals_recur() {
@@ -377,7 +403,7 @@ mod tests {
         let row = |key: &f64| (*key, key + 0.05 * (0..12).map(|_| rng.f64() - 0.5).sum::<f64>());
         let rows = keys.iter().map(row).collect_vec();
         let best = rows.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
-        let [usual, recurring] = [Causes::Unknown, Causes::Recurrence].map(|causes| {
+        let [usual, recurring] = [Causes::Unknown, Causes::Things].map(|causes| {
             let stops = |&done: &usize| {
                 let evidence = Evidence {
                     cut: best[9].1,
