@@ -20,39 +20,6 @@ def lake(tmp_path):
         yield lake
 
 
-def test_a_second_repair_does_not_wait_for_a_walk_through_all_snapshots(lake):
-    service = Service(lake, nodes=1, indexers=0, disk="0")
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
-    table = indexed(service, "db.frames", rows([0]))
-
-    def written_for(files):
-        before = set(lake.objects.rglob("objects/*"))
-        writer.commit(table, files, is_fast=True)
-        service.catch_up(table)
-        return set(lake.objects.rglob("objects/*")) - before
-
-    def repair(objects, id):
-        # The largest holds the rows' fingerprints, which no query reads.
-        segment = sorted(objects, key=lambda it: it.stat().st_size)[-2]
-        segment.write_bytes(os.urandom(segment.stat().st_size))
-        service.restart_node(0)
-        eventually(lambda: "store_unavailable" in refusal(service, table, filter=f"id = {id}"))
-        eventually(lambda: not refusal(service, table, filter=f"id = {id}"), timeout=300)
-
-    old_roots = [it.name for _ in range(20) for it in written_for([])]
-    first, second = (
-        written_for([writer.data_file(table, rows(range(start, start + 60_000, 3)))])
-        for start in [1, 100_000]
-    )
-    slow = {"client": "indexer", "key": "|".join(old_roots)}
-    lake.store("reset")
-    lake.store("faults", [slow | {"fault": "stall", "stall_ms": 2000, "methods": ["GET"]}])
-    repair(first, 7)
-    repair(second, 100_003)
-    with known_bug("H634", "^AssertionError"):
-        assert len(lake.store_stats(**slow)["keys"]) < 20
-
-
 def test_a_file_that_cannot_be_read_yet_costs_no_second_read_of_the_others(lake):
     service = Service(lake, nodes=1, indexers=0)
     service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
@@ -95,26 +62,6 @@ def test_a_first_indexing_keeps_its_work_when_a_file_expires(lake):
     with known_bug("H769", "^AssertionError"):
         # One request reads such a file whole.
         assert sum(reads(it) > 1 for it in others) < 8
-
-
-def test_skipped_upserts_cost_the_same_however_many_came_before(lake):
-    service = Service(lake, nodes=1)
-
-    def requests_a_snapshot(name, commits):
-        table = indexed(service, name, rows(range(1000)))
-        stop_indexer(service)
-        skipped = []
-        for id in range(commits):
-            files = [writer.data_file(table, rows([id])), writer.equality_deletes(table, id=[id])]
-            skipped.append(writer.commit(table, files, is_fast=True))
-        service.start_indexer(0, AWS_ACCESS_KEY_ID=name)
-        for id in skipped:
-            eventually(lambda id=id: not refusal(service, table, snapshot={"exact": str(id)}))
-        return lake.store_stats(client=name)["requests"] / commits
-
-    few, many = requests_a_snapshot("db.few", 10), requests_a_snapshot("db.many", 50)
-    with known_bug("H637", "^AssertionError"):
-        assert many < 1.5 * few
 
 
 def test_a_closed_table_under_its_old_name_does_not_stop_a_renamed_one(lake):

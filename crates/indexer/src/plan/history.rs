@@ -28,6 +28,11 @@ pub fn is_after(one: &Snapshot, other: &SnapshotInfo) -> bool {
     age_order(one) > (other.sequence_number, other.committed_at_ms, other.id)
 }
 
+/// Whether `one` was committed before `other`.
+pub fn is_before(one: &Snapshot, other: &SnapshotInfo) -> bool {
+    one.snapshot_id() != other.id && !is_after(one, other)
+}
+
 /// The snapshots that lead from `tip` to the head, oldest first. `None` if the head is not known to
 /// descend from it.
 pub fn since(metadata: &TableMetadata, tip: Option<i64>) -> Option<Vec<Snapshot>> {

@@ -4,6 +4,7 @@ pub mod contents;
 pub mod cover;
 pub mod directory_jobs;
 pub mod files;
+pub mod gaps;
 pub mod history;
 pub mod key_files;
 pub mod key_notes;

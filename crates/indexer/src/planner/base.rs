@@ -11,10 +11,13 @@ use super::reuse::can_reuse;
 use super::version::{Base, PlannedVersion};
 use super::way::Way;
 use crate::machine::Machine;
-use crate::plan::history::lineage;
+use crate::plan::history::{is_before, lineage};
 use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
 use crate::{Error, Result};
+
+/// Where the versions of so many ancestors are lost, it is not worth looking for an older one.
+const FURTHEST_BASE: usize = 1024;
 
 /// What a version is wanted for.
 #[derive(Clone)]
@@ -59,32 +62,38 @@ impl<'a> VersionTarget<'a> {
         Way::between(&base.contents.inventory, self.table, &self.manifests, machine).await
     }
 
-    /// The start from which the fewest rows must be read to get here. It is the first such of
-    /// `at_hand`, the snapshot's own version, a `later` one, and that of the nearest ancestor. If
+    /// The start from which the fewest rows must be read to get here. It is the first such of those
+    /// `at_hand`, the snapshot's own version, some that are `near`, and that of the nearest ancestor. If
     /// none can be reused, it is empty.
     pub async fn choose_base(
         &self,
         loader: &VersionLoader,
-        at_hand: Option<Base>,
-        later: Option<VersionEntry>,
+        at_hand: Vec<Base>,
+        near: &[VersionEntry],
         versions: &Versions,
     ) -> Result<Base> {
-        let ancestors: Vec<VersionEntry> = lineage(&self.table.metadata, self.snapshot)
-            .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
-            .collect();
-        let snapshot_id = self.snapshot.map(|snapshot| snapshot.snapshot_id());
-        let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
-        let nearest = ancestors.iter().copied().find(|entry| Some(*entry) != own);
-        let mut best = self.priced(loader.site(), at_hand).await?;
-        for entry in own.into_iter().chain(later).chain(ancestors).unique() {
-            if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
+        let (site, mut best, mut held) = (loader.site(), None, Vec::new());
+        let is_free = |best: &Option<(u64, Base)>| best.as_ref().is_some_and(|it| it.0 == 0);
+        for base in at_hand {
+            if !is_free(&best) {
+                let priced = self.priced(site, Some(base)).await?;
+                held.extend(priced.iter().filter_map(|it| it.1.version.root.snapshot_id()));
+                best = best.into_iter().chain(priced).min_by_key(|(rows, _)| *rows);
+            }
+        }
+        let own = self.snapshot.and_then(|snapshot| versions.entry(snapshot.snapshot_id()));
+        let ancestors = if is_free(&best) { Vec::new() } else { self.ancestors(versions, &held) };
+        let (nearest, firsts) =
+            (ancestors.first().copied(), own.iter().chain(near).copied().collect_vec());
+        for entry in firsts.iter().copied().chain(ancestors).unique().collect_vec() {
+            if is_free(&best) {
                 break;
             }
             let Some(other) = loader.load(entry.root).await? else { continue };
-            let other = self.priced(loader.site(), Some(other)).await?;
+            let other = self.priced(site, Some(other)).await?;
             best = best.into_iter().chain(other).min_by_key(|(rows, _)| *rows);
-            let is_sound = best.is_some() && loader.site().damaged.borrow().is_empty();
-            if ![own, later].contains(&Some(entry)) || (is_sound && nearest == Some(entry)) {
+            let is_sound = best.is_some() && site.damaged.borrow().is_empty();
+            if !firsts.contains(&entry) || (is_sound && nearest == Some(entry)) {
                 break;
             }
         }
@@ -100,11 +109,29 @@ impl<'a> VersionTarget<'a> {
         Ok(Base { version, batches: Vec::new() })
     }
 
+    /// The versions of some ancestors, the nearest first, up to one that is `held`. The later ones only stand in
+    /// for lost ones, and a whole history may be lost, so they lie ever further apart.
+    fn ancestors(&self, versions: &Versions, held: &[i64]) -> Vec<VersionEntry> {
+        let ids = lineage(&self.table.metadata, self.snapshot).skip(1).map(Snapshot::snapshot_id);
+        let entries = ids.take_while(|id| !held.contains(id)).filter_map(|id| versions.entry(id));
+        let tried =
+            (1usize..=FURTHEST_BASE).zip(entries).filter(|(place, _)| place.is_power_of_two());
+        tried.map(|(_, entry)| entry).collect()
+    }
+
     /// The rows that must be read to get here from `base`, unless that is of no use.
     async fn priced(&self, site: &Site, base: Option<Base>) -> Result<Option<(u64, Base)>> {
         let Some(base) = base else { return Ok(None) };
         if !can_reuse(site, &self.shape, &base.version).await? {
             return Ok(None);
+        }
+        // To take back an equality delete may take all rows, and to count them would take all manifests.
+        // So that is the last resort.
+        let (root, inventory) = (&base.version.root, &base.version.contents.inventory);
+        let is_later =
+            root.snapshot.zip(self.snapshot).is_some_and(|(its, own)| is_before(own, &its));
+        if is_later && inventory.loses_equalities_to(&self.manifests) {
+            return Ok(Some((u64::MAX, base)));
         }
         Ok(Some((self.way_from(&base.version, &site.machine).await?.rows_to_read(), base)))
     }

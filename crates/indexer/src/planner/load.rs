@@ -34,7 +34,16 @@ pub async fn sound_header<T: ObjectKind>(site: &Site, object: ObjectRef) -> Resu
 
 /// A root, unless it is damaged. Whatever it has twice is taken for damaged, and so is built again.
 pub async fn sound_root(site: &Site, object: ObjectRef) -> Result<Option<Root>> {
-    let root = sound_header::<Root>(site, object).await?;
+    let root = match site.store.header::<Root>(object).await {
+        // Each note starts the pipeline again, and no other version names an earlier one's root.
+        Err(error) if error.is_loss() => {
+            site.note_damage(
+                site.state().current.filter(|it| it.root == object).map(|_| object.id),
+            );
+            None
+        }
+        read => Some(read?),
+    };
     site.note_damage(root.iter().flat_map(Root::repeated));
     Ok(root)
 }

@@ -59,7 +59,7 @@ use tokio::sync::mpsc;
 use self::alter::Alterer;
 use self::backfill::Backfiller;
 use self::cleaner::{Cleaner, Deletions};
-use self::damage::{Investigator, SpoiledRoots};
+use self::damage::SpoiledRoots;
 use self::dispatcher::Dispatcher;
 use self::load::VersionLoader;
 use self::serve::HeadFollower;
@@ -104,7 +104,7 @@ impl Planner {
             () = serve::give_up_without_scratch(site, exchange, publisher) => {}
             never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
             never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},
-            never = Box::pin(Investigator::new(site, publisher, spoiled).run()) => match never {},
+            never = Box::pin(damage::run(site, publisher, spoiled)) => match never {},
             never = Box::pin(audit::run(loader, publisher, spoiled)) => match never {},
             never = Box::pin(cleaner.run(publisher.clone())) => match never {},
             never = Box::pin(upkeep::run(site, publisher)) => match never {},

@@ -52,6 +52,15 @@ pub struct Base {
     pub batches: Vec<Arc<TaskBatch>>,
 }
 
+impl Base {
+    /// A copy from which another line of versions can follow.
+    pub fn fork(&self) -> Self {
+        let mut fork = self.clone();
+        fork.version.keys = Arc::new(self.version.keys.fork());
+        fork
+    }
+}
+
 impl PlannedVersion {
     /// The version of a table with no snapshot.
     pub fn empty(table: &Table, definition: &Definition) -> Result<Self> {

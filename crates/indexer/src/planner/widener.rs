@@ -81,7 +81,8 @@ pub async fn base_for_head(
     let VersionTarget { table, definition, snapshot, .. } = *head;
     let mut state = loader.site().state();
     let versions = Versions::load_what_is_left(&mut state, &loader.site().store).await?;
-    let mut base = head.choose_base(loader, at_hand, state.current, &versions).await?;
+    let (at_hand, current) = (Vec::from_iter(at_hand), state.current.as_slice());
+    let mut base = head.choose_base(loader, at_hand, current, &versions).await?;
 
     // If a column was dropped after the head was written, `exact` still needs it for the head.
     let mut wide = head.clone();

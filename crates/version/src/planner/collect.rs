@@ -111,7 +111,7 @@ impl Collector {
             return Ok(None);
         }
         // Most of the reading happens here, while the publisher is free.
-        self.count(&base).await?;
+        self.census.count(&base.store, &needed(&base).await?.0).await?;
         let (reprieved, doomed) = self.review(&base).await?;
         let deleted = doomed.len();
         tokio::select! {
@@ -119,7 +119,7 @@ impl Collector {
             () = goes_back(&follower, &base.table) => return Ok(None),
             outcome = async { delete(doomed).await } => outcome?,
         }
-        let (mut lost, mut strays) = (self.census.lost.clone(), Vec::new());
+        let (mut lost, mut strays) = (self.census.lost(), Vec::new());
         if Instant::now() >= self.list_at {
             strays = self.list(&base.store).await?;
             let listed: HashSet<_> = strays.iter().collect();
@@ -160,26 +160,9 @@ impl Collector {
         }
     }
 
-    /// Counts all that `index` needs, and returns its state without any lost chunks of its log.
-    async fn count(&mut self, index: &Index) -> Result<IndexState> {
-        let mut state = index.state.clone();
-        let log = Versions::load_what_is_left(&mut state, &index.store).await?;
-        let spared = log.spared(&mut state.log, &index.table);
-        state.cleanup.forget_lapsed();
-        let entries = log
-            .retained(&index.table)
-            .into_iter()
-            .chain(state.current)
-            .chain(spared)
-            .chain(state.altered_away());
-        let roots = entries.map(|entry| entry.root).chain(state.holds.roots()).collect_vec();
-        self.census.count(&index.store, &roots).await?;
-        Ok(state)
-    }
-
     /// Publishers trust all that the current version names, so that has to be known in full.
     async fn knows_current(&self, index: &Index) -> Result<bool> {
-        let lost = &self.census.lost;
+        let lost = self.census.lost();
         let Some(current) = index.state.current.filter(|_| !lost.is_empty()) else {
             return Ok(true);
         };
@@ -201,7 +184,9 @@ impl Collector {
         let mut lists = Vec::from_iter(served.state.cleanup.condemned());
         let (in_force, count) = loop {
             let base = publisher.follower.latest();
-            let mut next = self.count(&base).await?;
+            // Publishers wait, so a new count is left to the next round. Meanwhile too much is kept.
+            let (roots, mut next) = needed(&base).await?;
+            self.census.follow(&base.store, &roots).await?;
             let named =
                 next.log.chunks().chain(next.cleanup.condemned()).map(|it| it.id).collect_vec();
             let is_unused = |object: &&ObjectId| {
@@ -238,6 +223,21 @@ impl Collector {
         }
         Ok(count)
     }
+}
+
+/// The roots that `index` needs, and its state without any lost chunks of its log.
+async fn needed(index: &Index) -> Result<(Vec<ObjectRef>, IndexState)> {
+    let mut state = index.state.clone();
+    let log = Versions::load_what_is_left(&mut state, &index.store).await?;
+    let spared = log.spared(&mut state.log, &index.table);
+    state.cleanup.forget_lapsed();
+    let entries = log
+        .retained(&index.table)
+        .into_iter()
+        .chain(state.current)
+        .chain(spared)
+        .chain(state.altered_away());
+    Ok((entries.map(|entry| entry.root).chain(state.holds.roots()).collect(), state))
 }
 
 /// Returns once the catalog shows a table that does not descend from `judged`, and may need other objects.

@@ -69,6 +69,14 @@ impl KeyIndex {
         }
     }
 
+    /// A copy for another line of versions, which shares the runs that are open.
+    pub fn fork(&self) -> Self {
+        let KeyIndexState { unopened, runs, notes, .. } = &*self.state.lock();
+        let fork = Self::of(unopened.clone(), notes.clone());
+        fork.state.lock().runs.clone_from(runs);
+        fork
+    }
+
     /// The objects of each run, and the notes that go with them.
     pub fn stored(&self) -> (Vec<Vec<ObjectRef>>, Notes) {
         let KeyIndexState { unopened, runs, notes, .. } = &*self.state.lock();
