@@ -111,6 +111,7 @@ An entry whose code has been deleted says so under its title.
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [many-indexers](many-indexers.md) | Stragglers, the training and the first level among hundreds of indexers | Current |
 | [one-window-a-store](one-window-a-store.md) | A window on each store, steered by its delay | Current |
+| [holes](holes.md) | Going on from a version that lacks some files | Current |
 | [ten-billion](ten-billion.md) | The plan and the predictions for ten billion rows on 250 machines | Current |
 | [ten-billion-again](ten-billion-again.md) | A second attempt at ten billion rows, and a run on four billion | Current figures |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |

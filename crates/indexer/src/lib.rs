@@ -7,6 +7,7 @@
 //! Each of these layers uses only those before it: `machine`, `site`, `plan`, `jobs`, `work`, `planner`, `watch`.
 
 mod added_fingerprints;
+mod backoff;
 mod config;
 mod demand;
 mod drops;

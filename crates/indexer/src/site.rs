@@ -44,12 +44,12 @@ const IN_USE_PAUSE: Duration = Duration::from_secs(1);
 /// The pauses before each removal of a purged index's folder.
 const SWEEP_PAUSES_S: [u64; 9] = [0, 1, 2, 4, 8, 15, 30, 60, 120];
 
-/// One index, for as long as it exists. Tasks have [views](Self::for_tasks) of their own.
+/// One index, for as long as it exists. Tasks have [views](Self::for_task) of their own.
 pub struct Site {
     /// The index's objects.
     pub store: IndexStore,
-    /// That of the tasks whose view this is.
-    urgency: Option<Urgency>,
+    /// Those of the task whose view this is.
+    own_windows: Option<Windows>,
     shared: Arc<SharedSite>,
 }
 
@@ -153,22 +153,23 @@ impl Site {
             announced: Mutex::new(((state.generation, registration), Instant::now())),
             follower,
         });
-        Ok(Some(Arc::new(Self { store, urgency: None, shared })))
+        Ok(Some(Arc::new(Self { store, own_windows: None, shared })))
     }
 
-    /// The view of the tasks of an `urgency`, whose reads and writes of data files, delete files and index
-    /// objects go through their windows. The planner's own requests and all signs of life pass those.
-    pub fn for_tasks(&self, urgency: Urgency) -> Arc<Self> {
-        let storage = self.direct_store.storage().through(&self.windows[urgency as usize]);
-        let store = IndexStore::at(storage, self.store.location());
-        Arc::new(Self { store, urgency: Some(urgency), shared: self.shared.clone() })
+    /// The view of a task of an `urgency`, whose reads and writes of data files, delete files and index
+    /// objects go through its windows. The planner's own requests and all signs of life pass those.
+    pub fn for_task(&self, urgency: Urgency) -> Arc<Self> {
+        let windows = self.windows[urgency as usize].for_another_task();
+        let store =
+            IndexStore::at(self.direct_store.storage().through(&windows), self.store.location());
+        Arc::new(Self { store, own_windows: Some(windows), shared: self.shared.clone() })
     }
 
     /// The table as it was last read.
     pub fn table(&self) -> Table {
         let mut table = self.table.borrow().clone();
-        if let Some(urgency) = self.urgency {
-            table.storage = table.storage.through(&self.windows[urgency as usize]);
+        if let Some(windows) = &self.own_windows {
+            table.storage = table.storage.through(windows);
         }
         table
     }

@@ -14,9 +14,10 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
+use crate::backoff::Backoff;
 use crate::drops::Drops;
 use crate::machine::Machine;
-use crate::planner::{Backoff, Planner};
+use crate::planner::{Planner, Unfinished};
 use crate::site::Site;
 use crate::work::{self, Lease};
 use crate::{IndexerConfig, Result};
@@ -126,10 +127,14 @@ async fn follow(
 
 /// Plans whenever this indexer holds the lease.
 async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
-    let lease = Lease(site);
+    let (lease, unfinished) = (Lease(site), Unfinished::default());
     let (mut backoff, mut was_ousted) = (Backoff::default(), false);
     loop {
-        if let Err(error) = lease.acquire(was_ousted).await {
+        let acquired = tokio::select! {
+            acquired = lease.acquire(was_ousted) => acquired,
+            never = unfinished.lapse(site) => match never {},
+        };
+        if let Err(error) = acquired {
             tracing::warn!(%error, "cannot take the lease");
             backoff.wait().await;
             continue;
@@ -137,7 +142,7 @@ async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
         tracing::info!("this indexer is now the planner");
         site.is_planner.store(true, Ordering::Relaxed);
         site.stir();
-        let planner = Planner::new(site.clone());
+        let planner = Planner::new(site.clone(), unfinished.clone());
         let planning = site.machine.plan(planner.clone().run());
         let gave_up = tokio::select! {
             () = lease.keep(|| planner.progress()) => false,

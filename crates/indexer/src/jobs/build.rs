@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use futures::TryStreamExt;
 use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_lake::Weight;
 use lakepin_segment::vector::VectorBuilder;
 use lakepin_segment::{Columns, RowMap, Segment, SegmentBuilder};
 use lakepin_version::{PageMapRef, SegmentEntry, SegmentVectors, Strays};
 use serde::{Deserialize, Serialize};
 
-use super::Context;
 use super::packs::Packer;
-use super::scan::{FilePiece, open_all};
+use super::pass::{Pass, Skips};
 use super::spill::Spill;
+use super::{Context, FilePiece, Kill, Killed};
 use crate::Result;
 use crate::fingerprint::{self, Fingerprint};
+use crate::plan::holes::Holes;
 use crate::plan::matching::FileRow;
 use crate::plan::sizes::text_bytes_of;
 
@@ -45,20 +46,58 @@ pub struct Built {
     pub vectors: Strays,
     /// For each piece, its file, how many of its rows are live, and any page map that it asked for.
     pub pieces: Vec<(Arc<str>, u64, Option<PageMapRef>)>,
+    /// The files that it could not read to their ends. Its segments may still have some of their rows.
+    pub holes: Holes,
+}
+
+impl Built {
+    /// The job that masks the rows that it has in the `holes` among some `pieces`, if there are any.
+    pub fn masking(&self, holes: &Holes, pieces: &[FilePiece]) -> Option<Kill> {
+        let (mut segments, mut dying) = (Vec::new(), BTreeMap::new());
+        for (entry, files) in self.segments.iter().zip(&self.files) {
+            segments
+                .extend(files.iter().any(|it| holes.contains_key(&it.0)).then(|| entry.clone()));
+        }
+        for FilePiece { file, .. } in
+            pieces.iter().filter(|it| holes.contains_key(&it.file.location))
+        {
+            let all = FilePiece::whole(file.clone()).positions;
+            dying.insert(file.location.clone(), (Weight::default(), all));
+        }
+        (!segments.is_empty()).then(|| Kill { segments, dying, gone: Default::default() })
+    }
+
+    /// Lets go of those files, once that job has `killed` their rows. Its segments must list the others again.
+    pub fn leave_out(&mut self, holes: &Holes, killed: Killed) {
+        for entry in killed.segments {
+            let at = self
+                .segments
+                .iter()
+                .position(|it| it.segment == entry.segment)
+                .expect("it is ours");
+            self.files[at].retain(|(file, _)| !holes.contains_key(file));
+            self.segments[at] = SegmentEntry { files: None, ..entry };
+            if self.segments[at].live == 0 {
+                self.files.remove(at);
+                self.vectors.remove(&self.segments.remove(at).segment.id);
+            }
+        }
+        self.pieces.iter_mut().filter(|it| holes.contains_key(&it.0)).for_each(|it| it.1 = 0);
+    }
 }
 
 impl Build {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Built> {
+    pub(super) async fn run(&self, context: &Context<'_>, skips: Skips) -> Result<Built> {
         let files: Vec<Arc<str>> = self.pieces.iter().map(|p| p.file.location.clone()).collect();
-        let mut readers = std::pin::pin!(open_all(context, &self.pieces));
+        let mut pass = Pass::new(context, &self.pieces, skips);
         let centre =
             context.centre(self.pieces.iter().map(|piece| piece.positions.len()).sum()).await;
-        let (mut built, mut packer, mut read) = (Built::default(), Packer::default(), Vec::new());
+        let (mut built, mut packer) = (Built::default(), Packer::default());
+        let mut read = vec![(0, None); files.len()];
         // One for each length of vectors, of which there is nearly always one.
         let mut drafts: Vec<SegmentDraft> = Vec::new();
-        while let Some(mut reader) = readers.try_next().await? {
-            let file = read.len();
-            while let Some((positions, columns)) = reader.next().await? {
+        while let Some(file) = pass.next_piece().await? {
+            while let Some((positions, columns)) = pass.next_rows().await? {
                 let lengths = lengths_of(&context.shape.columns, &columns);
                 let mut taken = 0;
                 while taken < positions.len() {
@@ -76,9 +115,11 @@ impl Build {
                     }
                 }
             }
-            let live = reader.live.len();
-            read.push((live, reader.finish(context, &mut packer).await?));
+            if let Some((live, map)) = pass.end_piece(context, &mut packer).await? {
+                read[file] = (live.len(), map);
+            }
         }
+        built.holes = pass.finish()?;
         for draft in drafts {
             draft.finish(context, &files, &mut built).await?;
         }

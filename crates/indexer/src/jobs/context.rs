@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -15,8 +16,10 @@ use lakepin_segment::vector::VectorPart;
 use lakepin_segment::{Segment, Span};
 use lakepin_version::SegmentEntry;
 use rayon::ThreadPool;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::backoff::Backoff;
 use crate::fingerprint::Fingerprint;
 use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
@@ -35,6 +38,7 @@ pub struct Context<'a> {
     pub site: &'a Arc<Site>,
     /// The tree whose centre new segments are offered.
     centred_on: Option<ObjectRef>,
+    began_at: Instant,
     written: RefCell<Vec<ObjectRef>>,
     uploads: RefCell<VecDeque<AbortOnDropHandle<Result<()>>>>,
 }
@@ -47,15 +51,16 @@ impl<'a> Context<'a> {
         pool: &'a ThreadPool,
     ) -> Result<Self> {
         let (table, projection) = (site.table(), shape.projection()?);
-        let (written, uploads) = Default::default();
-        Ok(Self { table, shape, projection, pool, site, centred_on, written, uploads })
+        let ((written, uploads), began_at) = (Default::default(), Instant::now());
+        Ok(Self { table, shape, projection, pool, site, centred_on, began_at, written, uploads })
     }
 
     /// Starts to store an object. The upload goes on while the task computes.
     pub async fn put(&self, (object, bytes): (ObjectRef, Bytes)) -> Result<ObjectRef> {
         self.await_uploads(PARALLEL_UPLOADS - 1).await?;
-        let site = self.site.clone();
-        let upload = tokio::spawn(async move { site.put(object.id, bytes).await });
+        let (site, worked) = (self.site.clone(), self.began_at.elapsed());
+        let upload =
+            tokio::spawn(async move { put_patiently(&site, (object, bytes), worked).await });
         self.uploads.borrow_mut().push_back(AbortOnDropHandle::new(upload));
         self.written.borrow_mut().push(object);
         Ok(object)
@@ -146,5 +151,23 @@ impl<'a> Context<'a> {
             oldest.await.map_err(Error::from)??;
         }
         Ok(())
+    }
+}
+
+/// A failed upload would cost all that its task has `worked` for, so it is tried for as long again. That is in
+/// vain if all of this indexer's uploads hang.
+async fn put_patiently(
+    site: &Site,
+    (object, bytes): (ObjectRef, Bytes),
+    worked: Duration,
+) -> Result<()> {
+    let (began_at, mut backoff) = (Instant::now(), Backoff::default());
+    loop {
+        match site.put(object.id, bytes.clone()).await {
+            Err(Error::Unavailable(_)) if began_at.elapsed() < worked && !site.hangs() => {
+                backoff.wait().await
+            }
+            outcome => return outcome,
+        }
     }
 }

@@ -13,8 +13,10 @@ use lakepin_version::{FileEntry, LedgerRun, SegmentEntry, Strays};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::store;
+use super::pass::Skips;
 use super::{Build, Context, FilePiece};
 use crate::ledger_run::{FileRecord, Filed, lot_of};
+use crate::plan::holes::Holes;
 use crate::plan::ranges::{FileRange, PARALLEL_MANIFESTS};
 use crate::{Error, Result};
 
@@ -104,6 +106,8 @@ pub struct BuiltRange {
     pub vectors: Strays,
     /// The records of the files, if there are any.
     pub run: Option<LedgerRun>,
+    /// The files that it could not read. Their records have no live row.
+    pub holes: Holes,
 }
 
 impl BuildRange {
@@ -115,25 +119,30 @@ impl BuildRange {
         for file in &files {
             listing.add_file(Arc::new(file.clone()))?;
         }
-        let mut built = Build { pieces, segment_rows, text_bytes }.run(context).await?;
+        let build = Build { pieces, segment_rows, text_bytes };
+        let mut built = build.run(context, Skips::Unreadable).await?;
+        let holes = std::mem::take(&mut built.holes);
+        if let Some(kill) = built.masking(&holes, &build.pieces) {
+            built.leave_out(&holes, kill.run(context).await?);
+        }
         let mut known = HashMap::new();
         for (file, (location, live, page_map)) in files.iter().zip_eq(built.pieces) {
-            let page_map =
-                page_map.ok_or_else(|| Error::Bug(format!("{location} is not mapped")))?;
             known.insert(location, (FileRecord::new(file, live), page_map));
         }
         for (entry, files) in built.segments.iter_mut().zip(built.files) {
             let mut holdings = Vec::new();
             for (location, rows) in files {
                 let (record, page_map) = known.get_mut(&location).expect("it had a piece");
+                let page_map =
+                    page_map.ok_or_else(|| Error::Bug(format!("{location} is not mapped")))?;
                 record.lots.push(lot_of(entry.segment.id));
-                holdings.push((FileEntry::new(&record.file, *page_map), rows));
+                holdings.push((FileEntry::new(&record.file, page_map), rows));
             }
             context.put(entry.list_files(holdings)).await?;
         }
         let filed = |record| Filed { record: Some(record), deletes: Vec::new() };
         let filing = known.into_iter().map(|(at, (record, _))| (key_of(&at), filed(record)));
         let run = store(context, filing.collect()).await?;
-        Ok(BuiltRange { segments: built.segments, vectors: built.vectors, run })
+        Ok(BuiltRange { segments: built.segments, vectors: built.vectors, run, holes })
     }
 }

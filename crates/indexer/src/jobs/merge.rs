@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::build::Build;
 use super::packs::repack;
+use super::pass::Skips;
 use super::spill::Spill;
 use super::{Context, FilePiece, SegmentLayout};
 use crate::{Error, Result, fingerprint};
@@ -154,7 +155,8 @@ async fn rebuild(
     }
     let build = Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX };
     let files = repack(context, files).await?;
-    let Ok([mut merged]) = <[_; 1]>::try_from(build.run(context).await?.segments) else {
+    let Ok([mut merged]) = <[_; 1]>::try_from(build.run(context, Skips::None).await?.segments)
+    else {
         return Err(Error::Bug("a merge lost its rows".into()));
     };
     context.put(merged.list_files(files)).await?;

@@ -13,11 +13,13 @@ mod ledger;
 mod manifests;
 mod merge;
 mod packs;
+mod pass;
 mod remap;
 mod sample;
 mod scan;
 mod spill;
 mod supplement;
+mod survey;
 mod tree;
 mod upgrade;
 
@@ -31,8 +33,9 @@ pub use manifests::{BuildRange, BuiltRange, ListManifests, ListedFiles};
 pub use merge::Merge;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
-pub use scan::{FilePiece, Surveyed};
+pub use scan::FilePiece;
 pub use supplement::{SupplementRun, SupplementSegment, SupplementShards, Supplemented};
+pub use survey::Surveyed;
 pub use tree::{Grow, Trained, TreeStage, Written};
 pub use upgrade::Unshare;
 
@@ -46,6 +49,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::context::Context;
+use self::pass::Skips;
 use crate::Result;
 use crate::demand::{Demand, Urgency};
 use crate::machine::Permit;
@@ -54,6 +58,9 @@ use crate::plan::matching::Unclaimed;
 use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes;
 use crate::site::Site;
+
+/// Part of each task's name. It changes whenever a job's inputs or its value change their meaning.
+const REVISION: u32 = 1;
 
 /// One core masks or matches this many rows in about half a second.
 const QUICK_MATCHED_ROWS: u64 = 2_000_000;
@@ -74,7 +81,7 @@ pub enum Job {
     Build(Build),
     /// Makes one segment of several. Yields its entry.
     Merge(Merge),
-    /// Reads files that may hold moved rows. Yields a [`Surveyed`] for each.
+    /// Reads files that may hold moved rows. Yields a [`Surveyed`] or a hole for each.
     Survey(Vec<FilePiece>),
     /// Points segments at the new places of their rows. Yields [`Remapped`].
     Remap(Remap),
@@ -213,7 +220,8 @@ pub struct TaskOutcome {
 impl Task {
     /// The same on every planner that asks for this task.
     pub fn name(&self) -> ObjectId {
-        ObjectId(xxh3_128(&to_bytes(&(FORMAT_VERSION, &self.shape, &self.job))).to_le_bytes())
+        let inputs = to_bytes(&(FORMAT_VERSION, REVISION, &self.shape, &self.job));
+        ObjectId(xxh3_128(&inputs).to_le_bytes())
     }
 
     /// What it needs of a machine.
@@ -300,14 +308,14 @@ impl Task {
 
     /// Runs the task on this machine. There is no outcome if it had to give way to another table.
     pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Option<TaskOutcome>> {
-        let site = site.for_tasks(permit.urgency());
+        let site = site.for_task(permit.urgency());
         permit
             .run(async move |pool| {
                 let context = Context::new(&site, &self.shape, self.tree, pool)?;
                 let value = match self.job {
-                    Job::Build(build) => to_bytes(&build.run(&context).await?),
+                    Job::Build(build) => to_bytes(&build.run(&context, Skips::Unreadable).await?),
                     Job::Merge(merge) => to_bytes(&merge.run(&context).await?),
-                    Job::Survey(pieces) => to_bytes(&scan::survey(&context, pieces).await?),
+                    Job::Survey(pieces) => to_bytes(&survey::run(&context, pieces).await?),
                     Job::Remap(remap) => to_bytes(&remap.run(&context).await?),
                     Job::Rebase(rebase) => to_bytes(&rebase.run(&context).await?),
                     Job::Deletes(files) => to_bytes(&scan::deletes(&context, files).await?),

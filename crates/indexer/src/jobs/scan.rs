@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter_record_batch;
+use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::ObjectId;
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{PlannedScan, Projection, Scan, ScanOptions};
-use lakepin_version::{FileEntry, PageMapRef};
+use lakepin_version::PageMapRef;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -16,9 +17,8 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Context;
-use super::packs::Packer;
 use crate::site::Site;
-use crate::{Error, Result, fingerprint};
+use crate::{Error, Result};
 
 /// How many footers are read ahead, and how many files are open at once, at most.
 const FILES_AHEAD: usize = 128;
@@ -192,54 +192,14 @@ impl PieceReader {
         Ok(Some((positions, batch.columns().to_vec())))
     }
 
-    /// Hands the page map to `packer` and returns its id, if the piece asks for one.
-    pub async fn finish(
-        self,
-        context: &Context<'_>,
-        packer: &mut Packer,
-    ) -> Result<Option<ObjectId>> {
+    /// The page map and its id, if the piece asks for one.
+    pub async fn page_map(self) -> Result<Option<(ObjectId, Bytes)>> {
         if !self.map_pages {
             return Ok(None);
         }
         let (map, bytes) = self.scan.page_map().await?;
-        packer.add(context, map.id, bytes).await?;
-        Ok(Some(map.id))
+        Ok(Some((map.id, bytes)))
     }
-}
-
-/// A new file whose rows are known by their fingerprints but are not indexed yet.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Surveyed {
-    /// The file and its page map.
-    pub entry: FileEntry,
-    /// The positions of its live rows.
-    pub live: RoaringTreemap,
-    /// The fingerprints of those rows, in order.
-    pub fingerprints: ObjectRef,
-}
-
-/// Maps the pages of the files of `pieces`, and takes the fingerprints of their live rows.
-pub async fn survey(context: &Context<'_>, pieces: Vec<FilePiece>) -> Result<Vec<Surveyed>> {
-    let fields = context.shape.columns.fields();
-    let mut readers = std::pin::pin!(open_all(context, &pieces));
-    let (mut read, mut packer) = (Vec::new(), Packer::default());
-    while let Some(mut reader) = readers.try_next().await? {
-        let mut fingerprints = Vec::new();
-        while let Some((positions, columns)) = reader.next().await? {
-            fingerprints.extend(fingerprint::of_rows(&fields, &columns, positions.len())?);
-        }
-        let live = std::mem::take(&mut reader.live);
-        let fingerprints = context.put(fingerprint::write(&fingerprints)).await?;
-        let map = reader.finish(context, &mut packer).await?.expect("a whole piece maps its pages");
-        read.push((live, fingerprints, map));
-    }
-    let maps = packer.finish(context).await?;
-    let surveyed = pieces.iter().zip(read).map(|(piece, (live, fingerprints, map))| Surveyed {
-        entry: FileEntry::new(&piece.file, maps[&map]),
-        live,
-        fingerprints,
-    });
-    Ok(surveyed.collect())
 }
 
 /// The positions that the delete files of each of `files` name.

@@ -18,6 +18,7 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::files::{Files, Records, records_in};
+use super::holes::Hole;
 use super::key_notes::Notes;
 use super::ledger::{Ledger, LedgerRecord};
 use super::sizes::Widths;
@@ -60,6 +61,8 @@ pub struct Contents {
     pub totals: Totals,
     /// The live rows of all files that have gone since the version was read.
     pub gone_rows: u64,
+    /// The files that could not be read. Their records take the rows that no segment has for dead.
+    pub holes: imbl::OrdMap<Arc<str>, Hole>,
     /// Those of the key index, as the ledger has them.
     key_notes: Notes,
     files: Files,
@@ -309,6 +312,7 @@ impl Contents {
     /// Takes the `target` of a diff for its inventory.
     pub fn begin(&mut self, diff: &Diff, target: Inventory) {
         self.inventory = target;
+        diff.removed.iter().for_each(|location| _ = self.holes.remove(location));
         diff.gone_items.iter().for_each(|item| self.ledger.withdraw(item.key()));
         diff.new_items.iter().for_each(|item| self.ledger.add(LedgerRecord::Listed(item.clone())));
     }
@@ -323,6 +327,16 @@ impl Contents {
             }
         }
         self.segments.retain(|entry| entry.live > 0);
+    }
+
+    /// Has the next transition read the files of its holes again.
+    pub fn reopen_holes(&mut self) {
+        std::mem::take(&mut self.holes).keys().for_each(|file| self.inventory.distrust(file));
+    }
+
+    /// Fails with the cause of a hole, if it has any.
+    pub fn check_holes(&self) -> Result<()> {
+        self.holes.values().next().map_or(Ok(()), |hole| Err(hole.error()))
     }
 
     /// Checks that it has records for exactly the files that the manifests list, that it has no segment

@@ -6,6 +6,7 @@ pub mod directory_jobs;
 pub mod files;
 pub mod gaps;
 pub mod history;
+pub mod holes;
 pub mod key_files;
 pub mod key_notes;
 pub mod ledger;

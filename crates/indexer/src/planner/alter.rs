@@ -11,13 +11,13 @@ use lakepin_version::{Definition, Publisher};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::Backoff;
 use super::base::VersionTarget;
 use super::load::{VersionLoader, sound_root};
 use super::serve::{Handover, record};
 use super::version::Base;
 use super::widener::{Widener, base_for_head};
 use crate::Result;
+use crate::backoff::Backoff;
 use crate::demand::Urgency;
 use crate::plan::shape::AppliedDefinition;
 
@@ -123,10 +123,11 @@ impl Alteration<'_> {
         loop {
             let table = loader.site().table();
             let target = VersionTarget::head(&table, self.definition).await?;
-            let base =
-                base_for_head(loader, &target, self.built.clone(), Urgency::Background).await?;
+            let at_hand = Vec::from_iter(self.built.clone());
+            let base = base_for_head(loader, &target, at_hand, Urgency::Background).await?;
             let base = base.derive(&loader.dispatcher, &target, Urgency::Background).await?;
             self.built = Some(base.clone());
+            base.version.contents.check_holes()?;
             if rounds.is_last() {
                 return Ok(base);
             }

@@ -8,8 +8,9 @@ use lakepin_version::{Collector, Publisher};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Backoff, CHORE_PAUSE, complain};
+use super::{CHORE_PAUSE, complain};
 use crate::Result;
+use crate::backoff::Backoff;
 use crate::site::Site;
 use crate::work::Exchange;
 

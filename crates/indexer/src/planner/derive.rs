@@ -4,13 +4,13 @@ use lakepin_version::Root;
 
 use super::base::VersionTarget;
 use super::dispatcher::Dispatcher;
-use super::reuse::distrust_emptied_files;
+use super::reuse::distrust_unread_files;
 use super::version::Base;
 use crate::Result;
 use crate::demand::Urgency;
 
 impl Base {
-    /// Goes on to `target`.
+    /// Goes on to `target`. The result may have holes.
     pub async fn derive(
         self,
         dispatcher: &Dispatcher,
@@ -18,7 +18,7 @@ impl Base {
         urgency: Urgency,
     ) -> Result<Self> {
         let Self { mut version, mut batches } = self;
-        distrust_emptied_files(&target.shape, &mut version).await?;
+        distrust_unread_files(&target.shape, &mut version).await?;
         let way = target.way_from(&version, &dispatcher.site.machine).await?;
         let (table, definition) = (target.table, target.definition);
         let mut root = Root::new(table, definition, target.snapshot.map(|s| s.snapshot_id()))?;

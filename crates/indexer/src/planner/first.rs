@@ -44,6 +44,7 @@ pub async fn index(
         segments.extend(built.segments);
         vectors.extend(built.vectors);
         runs.extend(built.run);
+        contents.holes.extend(built.holes);
     }
     let (runs, totals) = tasks.join_runs(runs, Overlap::Lists).await?;
     contents.fill(&tasks.site, segments, runs, totals);

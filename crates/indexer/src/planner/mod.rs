@@ -45,6 +45,7 @@ pub mod testing;
 mod tidier;
 mod training;
 mod transition;
+mod unfinished;
 mod upkeep;
 mod version;
 mod way;
@@ -63,6 +64,7 @@ use self::damage::SpoiledRoots;
 use self::dispatcher::Dispatcher;
 use self::load::VersionLoader;
 use self::serve::HeadFollower;
+pub use self::unfinished::Unfinished;
 use crate::Result;
 use crate::demand::Urgency;
 use crate::site::Site;
@@ -77,21 +79,20 @@ pub struct Planner {
     site: Arc<Site>,
     exchange: Arc<Exchange>,
     deletions: Deletions,
+    unfinished: Unfinished,
 }
 
 impl Planner {
-    /// A planner that has not started.
-    pub fn new(site: Arc<Site>) -> Arc<Self> {
-        Arc::new(Self {
-            exchange: Exchange::new(site.clone()),
-            site,
-            deletions: Deletions::default(),
-        })
+    /// A planner that has not started. It goes on with what the last has left `unfinished`.
+    pub fn new(site: Arc<Site>, unfinished: Unfinished) -> Arc<Self> {
+        let exchange = Exchange::new(site.clone());
+        unfinished.entrust_to(&exchange);
+        Arc::new(Self { site, exchange, deletions: Deletions::default(), unfinished })
     }
 
     /// Plans until failures suggest that another indexer should try.
     pub async fn run(self: Arc<Self>) {
-        let Self { site, exchange, deletions } = &*self;
+        let Self { site, exchange, deletions, unfinished } = &*self;
         let publisher = &Publisher::new(site.follower.clone(), site.timing);
         let loader = &VersionLoader::new(Dispatcher::new(site.clone(), exchange.clone()));
         let spoiled = &SpoiledRoots::default();
@@ -100,7 +101,7 @@ impl Planner {
         let cleaner = Cleaner { site, exchange, deletions };
         // As one value, their copies would overflow a thread's stack.
         tokio::select! {
-            () = Box::pin(HeadFollower { loader, publisher, older }.run(handovers)) => {}
+            () = Box::pin(HeadFollower { loader, publisher, older, unfinished }.run(handovers)) => {}
             () = serve::give_up_without_scratch(site, exchange, publisher) => {}
             never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
             never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},
@@ -131,24 +132,5 @@ impl Planner {
 fn complain(chore: &str, result: Result<()>) {
     if let Err(error) = result {
         tracing::warn!(%error, "cannot {chore}");
-    }
-}
-
-/// Pauses that grow while a failure lasts.
-#[derive(Default)]
-pub struct Backoff {
-    /// The failures in a row so far.
-    pub failures: u32,
-}
-
-impl Backoff {
-    const FIRST_PAUSE: Duration = Duration::from_millis(250);
-    const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-
-    /// Counts a failure and pauses.
-    pub async fn wait(&mut self) {
-        let pause = Self::FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
-        self.failures = self.failures.saturating_add(1);
-        tokio::time::sleep(pause.min(Self::LONGEST_PAUSE)).await;
     }
 }

@@ -27,11 +27,12 @@ use super::left_out::LeftOut;
 use super::load::VersionLoader;
 use super::merger::Merger;
 use super::registrar::Registrar;
-use super::reuse::distrust_emptied_files;
+use super::reuse::distrust_unread_files;
 use super::staged::{StagedSegments, versions_of};
 use super::tasks::Tasks;
 use super::tidier::Tidier;
 use super::transition::Prepared;
+use super::unfinished::Unfinished;
 use super::version::{Base, PlannedVersion, Sealed};
 use super::way::{StepwiseChange, Way};
 use crate::demand::Urgency;
@@ -76,6 +77,8 @@ pub struct Pipeline {
     pub output: tokio::sync::mpsc::UnboundedSender<Sealed>,
     /// Is told of their new segments beforehand.
     pub announcer: SegmentAnnouncer,
+    /// Takes those that have holes.
+    pub unfinished: Unfinished,
 }
 
 struct Queued {
@@ -94,12 +97,15 @@ enum Ready {
 }
 
 impl Pipeline {
-    /// Runs until the schema changes or the head leaves the line of snapshots that was followed.
+    /// Runs until the schema changes or the head leaves the line of snapshots that was followed. After
+    /// a hole it only applies the transitions that are under way, which may remove that file.
     pub async fn run(self, mut base: Base) -> Result<()> {
-        distrust_emptied_files(&self.shape, &mut base.version).await?;
+        distrust_unread_files(&self.shape, &mut base.version).await?;
         let (queue, queued) = unbounded();
         let latest = watch::Sender::new(base.version.contents.clone());
         let course = Course::new(base.version.root.snapshot, self.resumes);
+        let mut applied = latest.subscribe();
+        let has_holes = async move { _ = applied.wait_for(|it| !it.holes.is_empty()).await };
         let admitting = self.admit(base.version.keys.clone(), course, &latest, queue);
         let mut applying = std::pin::pin!(self.apply(base.version, base.batches, &latest, queued));
         tokio::select! {
@@ -107,6 +113,7 @@ impl Pipeline {
                 Ok(End::Now) => Ok(()),
                 _ => applying.await.and(end.map(drop)),
             },
+            () = has_holes => applying.await,
             result = &mut applying => result,
         }
     }
@@ -221,7 +228,7 @@ impl Pipeline {
         loop {
             tokio::select! {
                 next = ready.next() => {
-                    let Some((ready, next)) = next else { return Ok(()) };
+                    let Some((ready, next)) = next else { return version.contents.check_holes() };
                     let (base, mut inventory_wanted) = (&version.contents, None);
                     let contents = match ready?? {
                         Ready::Prepared(prepared) => prepared.apply(base, &next.tasks).await?,
@@ -269,6 +276,11 @@ impl Pipeline {
                     }
                 }
             }
+            if !version.contents.holes.is_empty() {
+                self.unfinished.keep(&Base { version: version.clone(), batches: batches.clone() });
+                latest.send_replace(version.contents.clone());
+                continue;
+            }
             key_merger.start(&keys, || tasks(&version, Urgency::Background));
             if version.root.coming != merger.announced
                 || version.root.coming_cells != registrar.announced
@@ -282,7 +294,8 @@ impl Pipeline {
                 }
             }
             if !batches.is_empty() {
-                let sealed = version.seal(std::mem::take(&mut batches));
+                let sealed = version.seal(std::mem::take(&mut batches))?;
+                self.unfinished.clear();
                 self.output.send(Sealed { was_head, ..sealed }).ok();
                 latest.send_replace(version.contents.clone());
                 self.loader.go_on_from(version.contents.clone());

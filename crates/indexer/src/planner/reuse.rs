@@ -30,12 +30,13 @@ pub async fn can_reuse(
         && reads_same_keys(site, shape, version).await?)
 }
 
-/// Has `version` read again the files that equality deletes may have emptied, if `shape` has another
-/// mapping. No segment lists them, so [`can_reuse`] has not compared their keys.
-pub async fn distrust_emptied_files(
+/// Has `version` read its holes again, and if `shape` has another mapping, the files that equality deletes
+/// may have emptied. No segment lists those, so [`can_reuse`] has not compared their keys.
+pub async fn distrust_unread_files(
     shape: &AppliedDefinition,
     version: &mut PlannedVersion,
 ) -> Result<()> {
+    Arc::make_mut(&mut version.contents).reopen_holes();
     let has_equalities = || version.contents.inventory.loses_equalities_to(&[]);
     if shape.name_mapping != version.root.name_mapping && has_equalities() {
         let is_empty = |it: &Filed| it.record.as_ref().is_some_and(|record| record.live == 0);

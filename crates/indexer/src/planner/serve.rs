@@ -10,15 +10,16 @@ use lakepin_version::{Definition, Index, IndexerError, Publisher, Root, Versions
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::Backoff;
 use super::announcer::SegmentAnnouncer;
 use super::base::{VersionTarget, blaming_expiry};
 use super::left_out::LeftOut;
 use super::load::{VersionLoader, sound_header};
 use super::pipeline::Pipeline;
 use super::publish::{Older, Releaser};
+use super::unfinished::Unfinished;
 use super::version::Base;
 use super::widener::base_for_head;
+use crate::backoff::Backoff;
 use crate::demand::Urgency;
 use crate::site::Site;
 use crate::work::Exchange;
@@ -46,6 +47,7 @@ pub struct HeadFollower<'a> {
     pub publisher: &'a Publisher,
     /// The versions of earlier snapshots, to publish beside its own.
     pub older: mpsc::Receiver<Older>,
+    pub unfinished: &'a Unfinished,
 }
 
 impl HeadFollower<'_> {
@@ -59,6 +61,7 @@ impl HeadFollower<'_> {
         loop {
             let resumes = std::mem::take(&mut is_first_try);
             let (before, mut damaged) = (served(), site.damaged.subscribe());
+            let holes = self.unfinished.holes();
             let result = tokio::select! {
                 result = self.serve_once(handover.take(), resumes, &mut left_out) => result,
                 _ = damaged.changed() => continue,
@@ -67,7 +70,7 @@ impl HeadFollower<'_> {
                     continue;
                 }
             };
-            if result.is_ok() || served() != before {
+            if result.is_ok() || served() != before || self.unfinished.holes() < holes {
                 (backoff, failing_since, expiries) = (Backoff::default(), None, 0);
             }
             let Err(error) = result else {
@@ -124,7 +127,9 @@ impl HeadFollower<'_> {
         let index = site.refresh().await?;
         let definition = handover.as_ref().map_or(index.definition(), |new| &new.definition);
         let definition = left_out.applied_to(&index.table, definition);
-        let (at_hand, left_out) = (handover.as_ref().map(|new| new.base.clone()), left_out.clone());
+        let ((unfinished, begun), left_out) = (self.unfinished.begin_try(site), left_out.clone());
+        let at_hand =
+            handover.as_ref().map(|new| new.base.clone()).into_iter().chain(begun).collect();
         let _in_use = handover.map(|new| new._in_use);
         let id = definition.id;
         let mut tables = site.table.subscribe();
@@ -135,7 +140,7 @@ impl HeadFollower<'_> {
             let target = VersionTarget::head(&index.table, &definition).await?;
             let base = base_for_head(&loader, &target, at_hand, Urgency::Fresh).await?;
             let (shape, announcer) = (target.shape, announcer.clone());
-            Pipeline { loader, definition, shape, left_out, resumes, output, announcer }
+            Pipeline { loader, definition, shape, left_out, resumes, output, announcer, unfinished }
                 .run(base)
                 .await
         };

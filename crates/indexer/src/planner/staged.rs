@@ -23,6 +23,7 @@ use super::version::Base;
 use crate::Result;
 use crate::jobs::Built;
 use crate::plan::contents::Contents;
+use crate::plan::holes::Holes;
 use crate::site::Site;
 
 const PARALLEL_HEADERS: usize = 32;
@@ -176,5 +177,11 @@ async fn borrow_from(
         tasks.segments.vectors_of(&entry).await.map(|v| (entry.segment.id, v))
     };
     let vectors = stream::iter(segments.clone()).map(read).buffered(PARALLEL_HEADERS);
-    Ok(Built { vectors: vectors.try_collect().await?, segments, files, pieces })
+    Ok(Built {
+        vectors: vectors.try_collect().await?,
+        segments,
+        files,
+        pieces,
+        holes: Holes::new(),
+    })
 }

@@ -18,6 +18,7 @@ use super::segment_reader::SegmentReader;
 use crate::Result;
 use crate::jobs::{Build, Built, FilePiece, Job, Recognise, Remap, Remapped, Surveyed, Task};
 use crate::plan::contents::{Contents, Dimensions};
+use crate::plan::holes::Holes;
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::{self, Slice, groups};
@@ -146,7 +147,7 @@ impl Tasks {
         self.batch.run(task, cohort, |object| self.in_base.contains(&object)).await
     }
 
-    /// Indexes `pieces`.
+    /// Indexes `pieces`. No segment has a live row in a file that is a hole of any build.
     pub async fn build(&self, pieces: Vec<FilePiece>) -> Result<Vec<Built>> {
         let mut task_rows = self.largest_task_rows();
         if !self.prefers_large {
@@ -163,8 +164,21 @@ impl Tasks {
         let lots = pieces.chunk_by(|one, next| !is_large(one) && !is_large(next));
         let mut built =
             try_join_all(lots.map(build).collect_vec()).await?.into_iter().flatten().collect_vec();
+        Box::pin(self.mask_holes(&pieces, &mut built)).await?;
         self.list_built(&pieces, &mut built).await?;
         Ok(built)
+    }
+
+    /// A file may have failed after some of its rows, or in another task than that which has those.
+    async fn mask_holes(&self, pieces: &[FilePiece], built: &mut [Built]) -> Result<()> {
+        let holes: &Holes = &built.iter().flat_map(|it| it.holes.clone()).collect();
+        let mask = async |built: &mut Built| {
+            if let Some(kill) = built.masking(holes, pieces) {
+                built.leave_out(holes, self.run(Job::Kill(kill)).await?);
+            }
+            Ok(())
+        };
+        try_join_all(built.iter_mut().map(mask).collect_vec()).await.map(drop)
     }
 
     async fn build_in_tasks(&self, pieces: &[FilePiece], task_rows: u64) -> Result<Vec<Built>> {
@@ -210,17 +224,22 @@ impl Tasks {
         let pieces = vec![FilePiece { positions: RoaringTreemap::new(), ..piece.clone() }];
         let built: Built =
             self.run(Job::Build(Build { pieces, segment_rows: 1, text_bytes: 0 })).await?;
+        if !built.holes.is_empty() {
+            return Ok(vec![built]);
+        }
         piece.page_map = built.pieces.iter().find_map(|(_, _, page_map)| *page_map);
         piece.map_pages = false;
         Ok([built].into_iter().chain(self.build_in_tasks(&[piece], task_rows).await?).collect())
     }
 
     /// Maps the pages of the files of `pieces`, and takes the fingerprints of their rows.
-    pub async fn survey(&self, pieces: &[FilePiece]) -> Result<Vec<Surveyed>> {
+    pub async fn survey(&self, pieces: &[FilePiece]) -> Result<(Vec<Surveyed>, Holes)> {
         let rows: u64 = pieces.iter().map(|piece| piece.file.rows).sum();
         let task_rows = (rows / SCAN_TASKS).clamp(LEAST_SCAN_TASK_ROWS, SCAN_TASK_ROWS);
         let jobs = groups(pieces, |piece| piece.file.rows, task_rows).map(Job::Survey);
-        Ok(self.run_all::<Vec<_>>(jobs).await?.concat())
+        let (surveyed, holes): (Vec<Vec<_>>, Vec<Holes>) =
+            self.run_all::<(_, _)>(jobs).await?.into_iter().unzip();
+        Ok((surveyed.concat(), holes.into_iter().flatten().collect()))
     }
 
     /// The positions that the delete files of `files` name, for those that have any.

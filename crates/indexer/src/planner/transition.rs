@@ -21,6 +21,7 @@ use crate::jobs::{Built, FilePiece, Remap, Surveyed};
 use crate::ledger_run::FileRecord;
 use crate::plan::contents::Contents;
 use crate::plan::files::{Records, records_in};
+use crate::plan::holes::Holes;
 
 /// A rewrite of more rows than this is sampled. If it keeps none of them, as when every vector is
 /// replaced, matching its rows would only put off building them.
@@ -46,7 +47,7 @@ pub struct Prepared {
     keys: Arc<KeyIndex>,
     /// Each added file is either indexed, or surveyed because it may hold rows of removed ones.
     built: Vec<Built>,
-    surveyed: Vec<Surveyed>,
+    surveyed: (Vec<Surveyed>, Holes),
     /// What the deletes that were read remove from the files that stay.
     dying: Positions,
 }
@@ -108,7 +109,7 @@ impl Transition {
         dead: &Positions,
         recent: &Contents,
         tasks: &Tasks,
-    ) -> Result<(Vec<Built>, Vec<Surveyed>)> {
+    ) -> Result<(Vec<Built>, (Vec<Surveyed>, Holes))> {
         let Diff { added, removed, .. } = &self.diff;
         let is_whole =
             |file: &&LiveFile| file.deletes.is_empty() && !dead.contains_key(&file.location);
@@ -127,12 +128,13 @@ impl Transition {
         let rows: u64 = pieces.iter().map(|piece| piece.positions.len()).sum();
         let is_sampled = rows > LARGEST_UNSAMPLED_ROWS;
         if !removed.is_empty()
+            && !are_holes(removed, recent).await?
             && (!is_sampled || tasks.recognises_any(&pieces, recent, removed).await?)
         {
             return Ok((built, tasks.survey(&pieces).await?));
         }
         built.extend(tasks.build(pieces).await?);
-        Ok((built, Vec::new()))
+        Ok((built, Default::default()))
     }
 }
 
@@ -147,7 +149,7 @@ impl Prepared {
             transition: Transition { diff, target, is_step, .. },
             keys,
             mut built,
-            mut surveyed,
+            surveyed: (mut surveyed, holes),
             dying,
         } = self;
         let doubtful = diff.doubtful.iter().map(|file| &file.location);
@@ -160,6 +162,7 @@ impl Prepared {
         let mut draft =
             VersionDraft { contents: base.clone(), records: records_in(&before), tasks };
         draft.contents.begin(&diff, target);
+        draft.contents.holes.extend(holes);
 
         let lost = if surveyed.is_empty() { diff.removed.clone() } else { BTreeSet::new() };
         draft.mask(&lost, &dying).await?;
@@ -170,7 +173,9 @@ impl Prepared {
         gone.retain(|location, _| !lost.contains(location));
         let piece =
             |file: &&LiveFile| FilePiece::whole((*file).clone()).without(dying.get(&file.location));
-        surveyed.extend(tasks.survey(&revived.iter().map(piece).collect_vec()).await?);
+        let (more, holes) = tasks.survey(&revived.iter().map(piece).collect_vec()).await?;
+        surveyed.extend(more);
+        draft.contents.holes.extend(holes);
 
         let new = diff.added.iter().chain(revived);
         draft.records.extend(new.map(|file| (file.location.clone(), FileRecord::new(file, 0))));
@@ -181,7 +186,7 @@ impl Prepared {
             draft.record(&entry.file.location).live = live.len();
         }
         let unmatched = draft.remap(&gone, surveyed).await?;
-        built.extend(tasks.build(unmatched).await?);
+        built.extend(draft.build_unmatched(unmatched).await?);
         draft.add_segments(built).await?;
 
         let VersionDraft { mut contents, records, .. } = draft;
@@ -289,9 +294,22 @@ impl VersionDraft<'_> {
         Ok(unmatched)
     }
 
+    /// Indexes the surveyed rows that no segment holds. Their files' records count them already.
+    async fn build_unmatched(&mut self, pieces: Vec<FilePiece>) -> Result<Vec<Built>> {
+        let rows =
+            pieces.iter().map(|it| (it.file.location.clone(), it.positions.len())).collect_vec();
+        let built = self.tasks.build(pieces).await?;
+        let holes: HashSet<_> = built.iter().flat_map(|it| it.holes.keys()).collect();
+        for (location, rows) in rows.iter().filter(|(location, _)| holes.contains(location)) {
+            self.record(location).live -= rows;
+        }
+        Ok(built)
+    }
+
     async fn add_segments(&mut self, built: Vec<Built>) -> Result<()> {
         let mut new = Strays::new();
-        for Built { segments, files, vectors, .. } in built {
+        for Built { segments, files, vectors, holes, .. } in built {
+            self.contents.holes.extend(holes);
             for (entry, files) in segments.iter().zip(files) {
                 let lot = self.contents.lot_for(entry.segment.id);
                 files.iter().for_each(|(location, _)| self.record(location).lots.push(lot));
@@ -301,6 +319,15 @@ impl VersionDraft<'_> {
         }
         self.tasks.settle_dimensions(&mut self.contents, new).await
     }
+}
+
+/// Whether `files` were all holes of a `recent` version, so that it has no row that could have moved.
+async fn are_holes(files: &BTreeSet<Arc<str>>, recent: &Contents) -> Result<bool> {
+    if !files.iter().all(|file| recent.inventory.distrusts(file)) {
+        return Ok(false);
+    }
+    let records = recent.files().find(files.iter().cloned().collect()).await?;
+    Ok(records.values().all(|record| record.live == 0))
 }
 
 /// Splits `arrivals` so that each round's rows fit in memory. Files that are also `gone` all go in

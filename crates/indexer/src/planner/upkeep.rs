@@ -8,7 +8,8 @@ use std::time::Duration;
 use lakepin_version::Publisher;
 use tokio::time::sleep;
 
-use super::{Backoff, CHORE_PAUSE, complain};
+use super::{CHORE_PAUSE, complain};
+use crate::backoff::Backoff;
 use crate::site::Site;
 
 /// A first page may wait for its pin, so this is part of its latency.

@@ -107,7 +107,9 @@ impl PlannedVersion {
     }
 
     /// Lays out the root, and starts to store what is new in it as part of the last of `batches`.
-    pub fn seal(&mut self, batches: Vec<Arc<TaskBatch>>) -> Sealed {
+    /// It fails if the version has a hole.
+    pub fn seal(&mut self, batches: Vec<Arc<TaskBatch>>) -> Result<Sealed> {
+        self.contents.check_holes()?;
         let (key_runs, key_notes) = self.keys.stored();
         Arc::make_mut(&mut self.contents).set_key_notes(key_notes);
         let objects = Arc::make_mut(&mut self.contents).write(&self.root.coming);
@@ -133,6 +135,6 @@ impl PlannedVersion {
         root.index_bytes = root.objects().map(ObjectRef::size).chain(page_maps).sum();
         root.ledger_runs = contents.files().runs().to_vec();
         root.ledger = contents.ledger().chunks().iter().map(|chunk| chunk.object).collect();
-        Sealed { root, was_head: false, repairs: None, batches, stored }
+        Ok(Sealed { root, was_head: false, repairs: None, batches, stored })
     }
 }

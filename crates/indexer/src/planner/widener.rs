@@ -75,14 +75,13 @@ impl<'a> Widener<'a> {
 pub async fn base_for_head(
     loader: &VersionLoader,
     head: &VersionTarget<'_>,
-    at_hand: Option<Base>,
+    at_hand: Vec<Base>,
     urgency: Urgency,
 ) -> Result<Base> {
     let VersionTarget { table, definition, snapshot, .. } = *head;
     let mut state = loader.site().state();
     let versions = Versions::load_what_is_left(&mut state, &loader.site().store).await?;
-    let (at_hand, current) = (Vec::from_iter(at_hand), state.current.as_slice());
-    let mut base = head.choose_base(loader, at_hand, current, &versions).await?;
+    let mut base = head.choose_base(loader, at_hand, state.current.as_slice(), &versions).await?;
 
     // If a column was dropped after the head was written, `exact` still needs it for the head.
     let mut wide = head.clone();

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::cohort::Cohort;
 use super::crowd::{GONE_AFTER, crowd_in};
 use super::pace::Heartbeats;
+use crate::backoff::Backoff;
 use crate::demand::Urgency;
 use crate::jobs::{Task, TaskOutcome};
 use crate::machine::Permit;
@@ -71,10 +72,22 @@ struct BatchContents {
     objects: Vec<ObjectRef>,
     /// For each task that has not ended, a time before it began.
     running: Vec<Instant>,
+    /// How many of those have failed over the store, and are tried again.
+    failing: usize,
+    /// How many tasks are done.
+    done: usize,
     /// Whether it may yet ask for the tasks that it finds.
     inherits: bool,
     rows_asked: u64,
     rows_done: u64,
+}
+
+impl BatchContents {
+    /// A task's error ends all the others, so it waits for them, unless most fail too.
+    fn goes_on(&self) -> bool {
+        let others = self.running.len() - self.failing;
+        others > 0 && self.failing <= others + self.done
+    }
 }
 
 impl Exchange {
@@ -109,6 +122,11 @@ impl Exchange {
         batches.retain(|batch| batch.strong_count() > 0);
         batches.push(Arc::downgrade(&batch));
         batch
+    }
+
+    /// Takes the `batches` of this indexer's last turn as the planner for its own.
+    pub fn adopt(&self, batches: &[Arc<TaskBatch>]) {
+        self.batches.lock().extend(batches.iter().map(Arc::downgrade));
     }
 
     /// Counts so many `rows` as asked for, until the result is dropped.
@@ -267,23 +285,41 @@ impl TaskBatch {
             let running = &mut self.ledger.lock().running;
             running.iter().position(|other| *other == since).map(|at| running.swap_remove(at));
         });
+        let (mut backoff, mut failing) = (Backoff::default(), None);
         let outcome = loop {
-            match self.outcome(&task, name, offer, &listing, cohort).await? {
-                Some(spent) if spent.objects.iter().any(|it| has(it.id)) => {
+            match self.outcome(&task, name, offer, &listing, cohort).await {
+                Ok(Some(spent)) if spent.objects.iter().any(|it| has(it.id)) => {
                     name = ObjectId::random();
                 }
-                Some(outcome) => break outcome,
-                None => {}
+                Ok(Some(outcome)) => break outcome,
+                Ok(None) => {}
+                Err(error @ Error::Unavailable(_)) => {
+                    failing.get_or_insert_with(|| self.count_as_failing());
+                    if !self.ledger.lock().goes_on() {
+                        return Err(error);
+                    }
+                    tracing::warn!(job, %error, "a task failed and is tried again");
+                    self.exchange.remove(vec![WorkFile::Done(name)]).await;
+                    backoff.wait().await;
+                }
+                Err(error) => return Err(error),
             }
         };
+        drop(failing);
         cohort.count_done(self.exchange.site.listing.borrow().as_deref().and_then(crowd_in));
         let (rows, took) = (offer.demand.rows, asked_at.elapsed());
         self.exchange.note_done((job, rows));
         tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
         ledger.rows_done += progress;
+        ledger.done += 1;
         ledger.objects.extend(outcome.objects);
         Ok(from_bytes(&outcome.value)?)
+    }
+
+    fn count_as_failing(&self) -> impl Sized {
+        self.ledger.lock().failing += 1;
+        scopeguard::guard((), |()| self.ledger.lock().failing -= 1)
     }
 
     /// What `choose` makes of the number that the last planner chose under this `name`, if that left its

@@ -129,10 +129,10 @@ impl<'a> Backfiller<'a> {
                 steps.iter().map(|step| round.build(self.loader, *step, self.left_out.clone()));
             let outcomes = join_all(builds.collect_vec()).await;
             for (Step { snapshot, .. }, outcome) in steps.into_iter().zip(outcomes) {
-                match outcome {
-                    Ok((base, left_out)) => {
+                match outcome.and_then(|(base, it)| Ok((round.seal(snapshot, base)?, it))) {
+                    Ok((sealed, left_out)) => {
                         tracing::debug!(snapshot, "built a skipped snapshot");
-                        built.push(round.seal(snapshot, base));
+                        built.push(sealed);
                         self.left_out = left_out;
                     }
                     Err(error) => {

@@ -96,10 +96,10 @@ impl<'a> Round<'a> {
     }
 
     /// Takes the version that a step has led to.
-    pub fn seal(&mut self, snapshot: i64, mut base: Base) -> Sealed {
-        let sealed = base.version.seal(std::mem::take(&mut base.batches));
+    pub fn seal(&mut self, snapshot: i64, mut base: Base) -> Result<Sealed> {
+        let sealed = base.version.seal(std::mem::take(&mut base.batches))?;
         self.built.insert(snapshot, base);
-        Sealed { repairs: self.wanted[&snapshot].replaced.map(|entry| entry.root), ..sealed }
+        Ok(Sealed { repairs: self.wanted[&snapshot].replaced.map(|entry| entry.root), ..sealed })
     }
 
     /// Builds a version without just those columns that its own files make it leave out. They may be

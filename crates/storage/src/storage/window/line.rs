@@ -79,16 +79,10 @@ impl Window {
     ) -> Result<T> {
         for _ in 0..MOST_TIMEOUTS {
             let Some(turn) = self.turn(Way::Read, bytes).await else { break };
-            let timeouts = Timeouts::default();
-            let outcome = tokio::select! {
-                biased;
-                () = timeouts.0.notified() => None,
-                outcome = send(timeouts.clone()) => Some(outcome),
+            let turn = match turn.read(&send).await {
+                Ok(outcome) => return outcome,
+                Err(timed_out) => timed_out,
             };
-            if let Some(outcome) = outcome {
-                turn.end(outcome.as_ref().ok().map(|(_, bytes)| *bytes));
-                return outcome.map(|(reply, _)| reply);
-            }
             if turn.time_out() > LONGEST_SILENCE {
                 // Their tasks must not find that out by one read after another.
                 self.0.lock().waiting[Way::Read as usize].clear();
@@ -101,7 +95,8 @@ impl Window {
         })
     }
 
-    async fn turn(&self, way: Way, bytes: u64) -> Option<Turn> {
+    /// Waits for room. A read gets none if the store falls silent meanwhile.
+    pub async fn turn(&self, way: Way, bytes: u64) -> Option<Turn> {
         let (give, turn) = oneshot::channel();
         self.0.lock().waiting[way as usize].push_back((cost_of(bytes), give));
         self.give_turns();
@@ -133,6 +128,35 @@ impl Line {
 }
 
 impl Turn {
+    /// Makes one try at a read, and returns itself if that times out.
+    pub async fn read<T, F: Future<Output = Result<(T, u64)>>>(
+        self,
+        send: impl FnOnce(Timeouts) -> F,
+    ) -> Result<Result<T>, Self> {
+        let timeouts = Timeouts::default();
+        let outcome = tokio::select! {
+            biased;
+            () = timeouts.0.notified() => return Err(self),
+            outcome = send(timeouts.clone()) => outcome,
+        };
+        self.end(outcome.as_ref().ok().map(|(_, bytes)| *bytes));
+        Ok(outcome.map(|(reply, _)| reply))
+    }
+
+    /// Ends it with a timeout, and returns a new window that knows what this one has seen of the store.
+    pub fn leave(self) -> Window {
+        let line = &mut *self.window.0.lock();
+        line.steering.note_timeout(self.cost, self.began_at.elapsed());
+        let (steering, other_users) = (line.steering.offshoot(), line.other_users.clone());
+        let silent_since = Some(self.began_at);
+        Window(Arc::new(Mutex::new(Line {
+            steering,
+            other_users,
+            silent_since,
+            ..Line::default()
+        })))
+    }
+
     /// Ends it with a reply of so many `bytes`. A failure says nothing of the store's queue.
     fn end(self, bytes: Option<u64>) {
         let Some(bytes) = bytes else { return };

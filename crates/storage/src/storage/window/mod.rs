@@ -3,6 +3,7 @@
 //! A store that is merely slow asks nobody to slow down. Its queue would grow until signs of life came too
 //! late, and until it served only requests that had been given up.
 
+mod lane;
 mod line;
 #[cfg(test)]
 mod simulation;
@@ -16,6 +17,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
+use self::lane::Lane;
 pub(super) use self::line::Timeouts;
 use self::line::Window;
 use self::store::WindowedStore;
@@ -23,15 +25,21 @@ use super::Storage;
 use super::location::Bucket;
 use crate::Result;
 
-/// A window on each bucket, for all the bulk reads and writes of one kind of work. Work that must not wait
-/// for another's stalled files has its own. Clones share the windows.
+/// A window on each bucket, for all the bulk reads and writes of one kind of work. Clones share the windows,
+/// and count as one task.
 #[derive(Clone, Default)]
 pub struct Windows {
     by_bucket: Arc<Mutex<HashMap<Bucket, Window>>>,
+    lanes: Arc<Mutex<HashMap<Bucket, Lane>>>,
     other_users: Arc<AtomicU32>,
 }
 
 impl Windows {
+    /// The same windows for another task, which does not wait for the stalled files of this one.
+    pub fn for_another_task(&self) -> Self {
+        Self { lanes: Arc::default(), ..self.clone() }
+    }
+
     /// Tells them about how many tasks other processes run on the same stores. The more there are, the
     /// longer a delay is blamed on a queue, and not on a store that has become slower.
     pub fn share_with(&self, other_users: usize) {
@@ -48,7 +56,9 @@ impl Windows {
         bucket: &Bucket,
         inner: Arc<dyn ObjectStore>,
     ) -> Arc<dyn ObjectStore> {
-        Arc::new(WindowedStore { inner, window: self.on(bucket) })
+        let new = || Lane::new(self.on(bucket));
+        let lane = self.lanes.lock().entry(bucket.clone()).or_insert_with(new).clone();
+        Arc::new(WindowedStore { inner, lane })
     }
 }
 

@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use object_store::Result;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::lane::Lane;
 use super::line::{Timeouts, Window};
 
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -64,9 +65,10 @@ impl Store {
 
     /// As a task does: the footers of 128 files, then the files, then an upload.
     async fn task(&self, window: &Window, file_bytes: u64) -> Result<()> {
+        let lane = Lane::new(window.clone());
         for bytes in [FOOTER_BYTES, file_bytes] {
             let reads =
-                stream::iter(0..128).map(|_| window.read(bytes, move |it| self.serve(bytes, it)));
+                stream::iter(0..128).map(|_| lane.read(bytes, move |it| self.serve(bytes, it)));
             let outcomes =
                 reads.buffer_unordered(((128 << 20) / bytes) as usize).collect::<Vec<_>>();
             outcomes.await.into_iter().collect::<Result<()>>()?;
@@ -179,17 +181,41 @@ async fn a_store_that_becomes_slower_for_good_is_soon_used_as_if_it_had_always_b
 async fn a_few_stalled_files_keep_no_turn_and_fail_alone() {
     fastrand::seed(1);
     let (store, window) = (Store::new(125 * MB, 30..120), windows(1));
-    let reads = join_all((0..4).map(|_| window[0].read(FOOTER_BYTES, stalled)));
+    let lane = Lane::new(window[0].clone());
+    let reads = join_all((0..4).map(|_| lane.read(FOOTER_BYTES, stalled)));
     let (reads, others) = tokio::join!(reads, store.run(&window, MB, 0, 120));
     assert!(reads.iter().all(Result::is_err));
     assert!(others.failures == 0 && others.useful_bytes_a_second > 20 * MB, "{others:?}");
 }
 
+/// H73.
+#[tokio::test(start_paused = true)]
+async fn a_task_whose_files_all_stall_fails_no_other_and_leaves_it_most_of_the_store() {
+    fastrand::seed(1);
+    let (store, window) = (Store::new(125 * MB, 30..120), windows(1));
+    let alone = store.run(&windows(1), MB, 0, 120).await.useful_bytes_a_second;
+    let again_and_again = async {
+        loop {
+            let lane = Lane::new(window[0].clone());
+            join_all((0..128).map(|_| lane.read(FOOTER_BYTES, stalled))).await;
+        }
+    };
+    let others = tokio::select! {
+        biased;
+        () = again_and_again => unreachable!(),
+        others = store.run(&window, MB, 0, 120) => others,
+    };
+    assert!(
+        others.failures == 0 && others.useful_bytes_a_second > alone / 2,
+        "{alone}, {others:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_silent_store_fails_all_reads_about_as_soon_as_one() {
     fastrand::seed(1);
-    let (window, began) = (Window::new(Arc::default()), Instant::now());
-    let reads = join_all((0..128).map(|_| window.read(FOOTER_BYTES, stalled))).await;
+    let (lane, began) = (Lane::new(Window::new(Arc::default())), Instant::now());
+    let reads = join_all((0..128).map(|_| lane.read(FOOTER_BYTES, stalled))).await;
     assert!(reads.iter().all(Result::is_err));
     assert!(began.elapsed() < Duration::from_secs(22), "{:?}", began.elapsed());
 }

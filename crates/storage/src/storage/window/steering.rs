@@ -46,6 +46,7 @@ pub fn cost_of(bytes: u64) -> u64 {
 }
 
 /// A window's size, and what it follows from.
+#[derive(Clone)]
 pub struct Steering {
     bytes: u64,
     /// By way.
@@ -64,6 +65,11 @@ impl Steering {
     /// What may be under way at once. One request always may.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// That of a new window on the same store. It is no larger than this one, or than any that begins.
+    pub fn offshoot(&self) -> Self {
+        Self { bytes: self.bytes.min(FIRST_BYTES), ..self.clone() }
     }
 
     /// Takes in a reply, and returns for how long its turn stays taken. A round of replies without delay
@@ -104,7 +110,7 @@ impl Steering {
 }
 
 /// The quickest recent reply of each class.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Quickest {
     /// Those of this period, and those of the last.
     periods: [[Option<Duration>; CLASSES]; 2],

@@ -16,6 +16,7 @@ use object_store::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use super::lane::Lane;
 use super::line::{Timeouts, Window};
 
 /// What a whole file is taken to hold until it has been read.
@@ -23,7 +24,7 @@ const ASSUMED_BYTES: u64 = 256 << 10;
 
 pub struct WindowedStore {
     pub inner: Arc<dyn ObjectStore>,
-    pub window: Window,
+    pub lane: Lane,
 }
 
 struct WindowedUpload {
@@ -62,17 +63,15 @@ impl ObjectStore for WindowedStore {
             Some(GetRange::Bounded(range)) => range.end.saturating_sub(range.start),
             _ => ASSUMED_BYTES,
         };
-        let (inner, window, path) = (self.inner.clone(), self.window.clone(), path.clone());
+        let (inner, lane, path) = (self.inner.clone(), self.lane.clone(), path.clone());
         spawned(async move {
-            window
-                .read(bytes, |timeouts| get_whole(&*inner, &path, options.clone(), timeouts))
-                .await
+            lane.read(bytes, |timeouts| get_whole(&*inner, &path, options.clone(), timeouts)).await
         })
         .await
     }
 
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
-        let (inner, window, path) = (self.inner.clone(), self.window.clone(), path.clone());
+        let (inner, window, path) = (self.inner.clone(), self.lane.shared.clone(), path.clone());
         let bytes = body.content_length() as u64;
         spawned(async move { window.write(bytes, inner.put_opts(&path, body, how)).await }).await
     }
@@ -83,7 +82,7 @@ impl ObjectStore for WindowedStore {
         how: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
         let inner = self.inner.put_multipart_opts(path, how).await?;
-        Ok(Box::new(WindowedUpload { inner, window: self.window.clone() }))
+        Ok(Box::new(WindowedUpload { inner, window: self.lane.shared.clone() }))
     }
 
     fn delete_stream(

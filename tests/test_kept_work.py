@@ -1,0 +1,138 @@
+"""A file that cannot be read costs no work on the others, and no version goes without it."""
+
+import pytest
+from changes import writer
+from changes.checks import path_of
+from harness import Lake, Service, eventually
+from harness.small import indexed, rows
+
+# With few files in its memory, a planner leaves the manifests to tasks.
+PLANNERS = pytest.mark.parametrize(
+    "planner", [{}, {"LAKEPIN_FILES_IN_MEMORY": "4"}], ids=["few", "many"]
+)
+
+
+@pytest.fixture
+def lake(tmp_path):
+    with Lake(tmp_path, commits=False) as lake:
+        yield lake
+
+
+def serve(lake, **planner):
+    service = Service(lake, nodes=1, indexers=0)
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer", **planner)
+    return service
+
+
+def key_of(file):
+    return file.file_path.rpartition("/")[2]
+
+
+def reads(lake, file):
+    return lake.store_stats(client="indexer", key=key_of(file))["requests"]
+
+
+def failing(file, fault="forbidden", **limits):
+    return {"fault": fault, "client": "indexer", "key": key_of(file), **limits}
+
+
+def files_of(table, count, rows_a_file, picture_bytes=1, start=0, **options):
+    starts = range(start, start + count * rows_a_file, rows_a_file)
+    contents = (rows(range(at, at + rows_a_file), picture_bytes) for at in starts)
+    return [writer.data_file(table, it, **options) for it in contents]
+
+
+def check(service, table):
+    service.catch_up(table)
+    ids = writer.live_rows(table)["id"].to_pylist()
+    for sql, passes in ("id >= 0", lambda _: True), ("id % 7 = 3", lambda id: id % 7 == 3):
+        found = service.search(table, filter=sql, count=True, limit=0)["count"]
+        assert found == sum(map(passes, ids))
+    service.lake.lakepin("verify", "db.frames")
+
+
+def test_a_file_that_cannot_be_read_yet_costs_no_second_read_of_the_others(lake):
+    """H73. After five failures the planner steps down, and goes on in its next turn."""
+    service = serve(lake)
+    table = indexed(service, "db.frames", rows([0]))
+
+    def reads_of_the_others(failures):
+        *others, last = files = files_of(table, 4, 1000)
+        lake.store("faults", [failing(last, times=failures)])
+        writer.commit(table, files)
+        service.catch_up(table)
+        return sum(reads(lake, it) for it in others)
+
+    assert reads_of_the_others(0) == reads_of_the_others(3) == reads_of_the_others(7)
+    check(service, table)
+
+
+def test_a_task_that_fails_ends_no_other(lake):
+    """H73. Each of the files fills a task."""
+    service = serve(lake)
+    table = indexed(service, "db.frames", rows([0]))
+
+    def reads_of_the_slow_one(failures):
+        slow, other = files = files_of(table, 2, 130_000)
+        lake.store("faults", [failing(slow, "stall", stall_ms=300), failing(other, times=failures)])
+        writer.commit(table, files)
+        service.catch_up(table)
+        return reads(lake, slow)
+
+    assert reads_of_the_slow_one(2) <= reads_of_the_slow_one(0)
+
+
+@PLANNERS
+def test_a_first_indexing_keeps_its_work_when_a_file_expires(lake, planner):
+    """H769."""
+    table = lake.create_table("db.frames", rows([0])[:0])
+    names = (f"{table.location()}/data/file-{at:02}.parquet" for at in range(25))
+    lost, *others, late = (writer.data_file(table, rows(range(400)), it) for it in names)
+    writer.commit(table, [lost, *others])
+    lake.store("faults", [failing(lost, "unavailable")])
+    service = serve(lake, **planner)
+    lake.lakepin("index", "create", "db.frames", "--filter=id", "--max-segment-rows=3200")
+    eventually(lambda: sum(reads(lake, it) > 0 for it in others) >= 12)
+    writer.commit(table, remove=[lost.file_path])
+    writer.expire(table)
+    lake.store("faults", [])
+    writer.commit(table, [late])
+    service.catch_up(table)
+    # One request reads such a file whole.
+    assert [reads(lake, it) for it in others] == [1] * len(others)
+    check(service, table)
+
+
+@PLANNERS
+@pytest.mark.parametrize("rewrites", [False, True])
+def test_a_commit_waits_for_a_file_that_is_missing(lake, planner, rewrites):
+    service = serve(lake, **planner)
+    table = indexed(service, "db.frames", rows(range(900)))
+    files = files_of(table, 20, 100)
+    path = path_of(lake, files[3].file_path)
+    contents = path.read_bytes()
+    path.unlink()
+    writer.commit(table, files, writer.locations(table) if rewrites else ())
+    eventually(lambda: reads(lake, files[3]) >= 3)
+    assert service.search(table, count=True, limit=0)["count"] == 900
+    path.write_bytes(contents)
+    check(service, table)
+    # A rewrite's new rows are surveyed, and then indexed.
+    assert reads(lake, files[-1]) <= 1 + rewrites
+
+
+@PLANNERS
+def test_files_that_fail_halfway_have_each_row_once(lake, planner):
+    table = lake.create_table("db.frames", rows([0])[:0])
+    halfway = {"rows_a_file": 3000, "picture_bytes": 1500, "row_group_size": 1000}
+    faults = [{"fault": "forbidden", "client": "indexer", "key": "parquet$", "rate": 0.25}]
+    writer.commit(table, files_of(table, 6, **halfway))
+    lake.store("faults", [it | {"times": 8} for it in faults])
+    service = serve(lake, **planner)
+    service.index(table, "--filter=id", "--max-segment-rows=700")
+    rewritten = sorted(writer.locations(table))[:2]
+    lake.store("faults", [it | {"times": 4} for it in faults])
+    writer.commit(table, files_of(table, 2, start=16_000, **halfway), rewritten)
+    service.catch_up(table)
+    lake.store("faults", [])
+    check(service, table)
