@@ -201,6 +201,21 @@ async fn a_dead_peer_fails_calls_and_is_cleared_when_it_restarts() {
 }
 
 #[tokio::test]
+async fn h900_a_dead_peer_that_nobody_calls_stays_suspect_while_it_is_a_member() {
+    let (a, b) = Node::pair().await;
+    let address = a.id();
+    a.kill().await;
+    assert!(b.cluster.call(address, "hello".into()).await.is_err());
+    eventually(|| {
+        let is_suspect = b.cluster.is_suspect(address);
+        let is_member = b.cluster.members().contains(address);
+        assert!(is_suspect || !is_member, "the suspicion was forgotten");
+        !is_member
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_node_with_another_key_can_neither_join_nor_call() {
     let member = Node::start("127.0.0.1:0", &[], "key").await;
     let stranger = Node::start("127.0.0.1:0", &[member.id().to_string()], "other").await;

@@ -3,10 +3,11 @@
 //! A call is written by the task that makes it, and one task reads the replies of all peers. So a
 //! round of calls wakes no thread for each peer, which would cost more than the calls themselves.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -25,6 +26,8 @@ use crate::{Members, NodeId};
 /// The clock stops when no peer has owed anything for this many ticks, so an idle node does not wake.
 /// Among many nodes each calls seldom, and every further tick would add to the cost of each query.
 const RESTING_AFTER_TICKS: u32 = 2;
+/// All nodes may be trying to reach a lost one, so each of many pauses for longer.
+const RECONNECT_PAUSE_A_NODE: Duration = Duration::from_millis(2);
 
 pub(crate) struct Caller {
     credentials: Credentials,
@@ -120,22 +123,26 @@ impl Caller {
     /// Reconnects for as long as the peer is a member, so that suspicion clears even when nobody calls
     /// a suspect.
     async fn keep_up(self: Arc<Self>, link: Arc<PeerLink>) {
+        let mut retired = pin!(async {
+            loop {
+                sleep(IDLE_LIMIT).await;
+                if !link.take_used() && self.retire(&link) {
+                    return;
+                }
+                link.ping();
+            }
+        });
         loop {
             link.expect_answer();
             self.start_clock();
-            let retired = async {
-                while link.take_used() || !self.retire(&link) {
-                    link.ping();
-                    sleep(IDLE_LIMIT).await;
-                }
-            };
             tokio::select! {
                 biased;
                 error = link.converse(&self.credentials) => link.fail(&error),
-                () = retired => return,
+                () = &mut retired => return,
             }
-            _ = timeout(RECONNECT_PAUSE, link.is_wanted()).await;
             let members = &self.members;
+            let pause = RECONNECT_PAUSE_A_NODE * members.borrow().nodes().len() as u32;
+            _ = timeout(pause.max(RECONNECT_PAUSE), link.is_wanted()).await;
             let is_member =
                 members.has_changed().is_ok() && members.borrow().index_of(link.node).is_some();
             if !is_member && self.retire(&link) {

@@ -147,7 +147,10 @@ impl PeerLink {
     /// Ends the connection and all calls.
     pub fn fail(&self, error: &io::Error) {
         self.set_suspect(true, error);
-        let LinkState { waiting, .. } = std::mem::take(&mut *self.state.lock());
+        let mut state = self.state.lock();
+        let fresh = LinkState { is_used: state.is_used, ..LinkState::default() };
+        let LinkState { waiting, .. } = std::mem::replace(&mut *state, fresh);
+        drop(state);
         waiting.into_values().for_each(|call| call.reply.send(Err(error.to_string())));
     }
 
