@@ -68,6 +68,19 @@ def test_no_isolated_node_answers_from_the_past(rig):
     eventually(lambda: all(rig.members(node) == 4 and is_ready(rig, node) for node in range(4)))
 
 
+def test_b654_a_node_without_peers_is_not_ready_unless_the_others_have_none_either(rig):
+    rig.launch(nodes=3)
+    eventually(lambda: all(rig.members(node) == 3 and is_ready(rig, node) for node in range(3)))
+    with faults.cut_from_peers(rig, "node-0"):
+        eventually(lambda: not is_ready(rig, 0))
+        assert is_ready(rig, 1) and is_ready(rig, 2)
+        with faults.cut(rig, [(1, 2), (2, 1)]):
+            eventually(
+                lambda: all(rig.members(node) == 1 and is_ready(rig, node) for node in range(3))
+            )
+    eventually(lambda: all(rig.members(node) == 3 and is_ready(rig, node) for node in range(3)))
+
+
 def test_nodes_without_their_catalog_cost_the_others_no_answer(rig):
     """W219. Whichever three nodes are the watchers, one of these is among them."""
     rig.launch(nodes=5, indexers=1)

@@ -47,7 +47,7 @@ pub use storage::progress::Progress;
 pub use storage::registries::registries_of;
 pub use storage::registry_file::RegistryFile;
 pub use storage::reports::{
-    DAMAGE_EXTENSION, WANTED_EXTENSION, report_damage, request_pin, request_version,
+    DAMAGE_EXTENSION, Hail, WANTED_EXTENSION, report_damage, request_pin, request_version,
 };
 pub use storage::store::IndexStore;
 pub use stored::accepted::Accepted;

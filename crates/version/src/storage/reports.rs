@@ -52,6 +52,34 @@ pub async fn request_pin(
     report(store, state, BELL, Bytes::new()).await
 }
 
+/// What a query node that hears none of its peers says through the store, and what they say back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Hail {
+    /// Do other nodes still serve together?
+    Question,
+    /// They do.
+    Answer,
+}
+
+impl Hail {
+    /// The last one, which its length tells.
+    pub async fn read(store: &IndexStore) -> Result<Option<Self>> {
+        let size = store.storage().size(&Self::location(store)).await?;
+        Ok(size.map(|size| if size == 0 { Self::Question } else { Self::Answer }))
+    }
+
+    /// Replaces the last one.
+    pub async fn write(self, store: &IndexStore) -> Result<()> {
+        let body = Bytes::from_static(if self == Self::Answer { b"1" } else { b"" });
+        Ok(store.storage().put(&Self::location(store), body).await?)
+    }
+
+    /// Query nodes may write only names that end so.
+    fn location(store: &IndexStore) -> String {
+        format!("{}/peers.{WANTED_EXTENSION}", store.work_location())
+    }
+}
+
 /// The snapshot that a file of the indexers' folder asks a pin for, if it does.
 pub(crate) fn requested_in(name: &str) -> Option<i64> {
     name.strip_suffix(REQUEST_SUFFIX)?.parse().ok()

@@ -283,7 +283,7 @@ pub(crate) fn is_own_file(name: &str) -> bool {
         ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
         ("work", [id, "question" | "answer" | "objection" | "clock"]) => is_id(id),
-        ("work", ["bell", "wanted"]) => true,
+        ("work", ["bell" | "peers", "wanted"]) => true,
         ("work", [snapshot_id, "wanted"] | [snapshot_id, "read", "wanted"]) => {
             snapshot_id.parse::<i64>().is_ok()
         }

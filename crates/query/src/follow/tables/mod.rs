@@ -1,5 +1,6 @@
 //! The indexed tables that a node follows.
 
+mod company;
 mod discover;
 mod followed;
 mod opening;
@@ -33,6 +34,8 @@ pub struct FollowedTables {
     listed: AtomicBool,
     started_at: tokio::time::Instant,
     hindrance: Mutex<Hindrance>,
+    /// Whether nodes that still hear each other have lately answered it through the store.
+    has_heard_of_company: AtomicBool,
 }
 
 impl FollowedTables {
@@ -54,10 +57,12 @@ impl FollowedTables {
             listed,
             started_at,
             hindrance,
+            has_heard_of_company: false.into(),
         });
         tokio::spawn(tables.clone().discover_tables());
         tokio::spawn(storage_settings::follow(tables.links.clone(), tables.followed.clone()));
         tokio::spawn(tables.clone().join());
+        tokio::spawn(tables.clone().watch_company());
         tables
     }
 

@@ -37,6 +37,10 @@ impl FollowedTables {
         if let Hindrance(Some(cause)) = *self.hindrance.lock() {
             return Some(ErrorCode::IndexBehind.because(cause));
         }
+        if self.is_left_out() {
+            let cause = "other nodes hear each other, and this one hears none of them";
+            return Some(ErrorCode::NodeUnavailable.because(cause));
+        }
         self.all().iter().find_map(|it| it.handicap().or_else(|| it.share.overtaxed()))
     }
 
