@@ -47,3 +47,12 @@ The script that first showed it ran on an idle machine, with 24 nodes, 4M rows a
 
 The script caps each node by the run's own CPU use, which gave the new build 5 to 21% more. Its verdict averages three phases, and so passes the return.
 [On a billion rows](../billion-in-a-fleets-order.md#the-run), 19% failed without a zone, where 59% had.
+
+## Why the load was uneven on a billion rows
+
+The 42 survivors' processes used 0.8 to 1.8 cores each, in two groups. By the code, six stripes with three copies each had 54 owners, but only two of a further copy's three owners held it. So after the loss, about 24 nodes had all of `cells` and `marks`, which is two fifths of the work.
+Now each owner holds it and is asked, which makes 36 after such a loss. No node holds more stripes than some did before, but a cluster of few nodes holds up to three tenths more in all.
+
+The median of 2.2 s was spent in the coordinators' lines, which held 7 to 50 queries. [Full nodes now refuse](../full-nodes-refuse.md) instead. Neither change has run on a billion rows.
+
+**Test.** `h454_the_owners_in_all_zones_hold_the_stripes_and_share_their_work`.

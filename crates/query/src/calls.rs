@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use lakepin_blocks::{Patience, encoded_len, heap, take_from_bytes, to_bytes_in};
 use lakepin_cluster::{Arrival, CallBatch, Charge, Cluster, MAX_MESSAGE_BYTES, NodeId};
-use lakepin_serving::admission::Timing;
+use lakepin_serving::admission::{Offer, Timing};
 use lakepin_serving::routing::Waits;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::admission::meter::{self, AccountId, Meter};
 use crate::admission::{
-    Admission, Charged, Priority, RoundMemory, SMALL_REQUEST_BYTES, Use, cores,
+    Admission, Charged, Lane, Priority, RoundMemory, SMALL_REQUEST_BYTES, Use, cores,
 };
 use crate::api::{ErrorCode, without_panic};
 use crate::failure::{Failure, Result};
@@ -243,7 +243,12 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
         }
         waits.own(began.into_std())
     };
+    // The other lanes are meant to wait.
+    let light = patience.filter(|_| priority.lane == Lane::Light);
+    let offer = light.map(|patience| Offer { client: priority.client, query_age, patience });
+    let node = admission.clone();
     let work = without_panic(async move {
+        offer.map_or(Ok(()), |offer| admission.take_call(offer, lag))?;
         let reserve = || admission.reserve(Use::Request, request.len() * DECODED_REQUEST_COPIES);
         let _memory = (request.len() > SMALL_REQUEST_BYTES).then(reserve).transpose()?;
         let (_, call): (CallTerms, Call) = decode(&request)?;
@@ -264,6 +269,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     let (mut reply, memory) =
         reply.unwrap_or_else(|failure| (encode(&Result::<()>::Err(failure)), None));
     let Timing { queued, worked, held_up } = meter.read().own;
+    offer.inspect(|offer| node.note_call(offer.client, worked));
     reply.reserve_exact(TRAILER_BYTES);
     for time in [lag + began.elapsed(), lag + queued, worked, held_up, mean_wait] {
         reply.put_u32_le(time.as_micros().try_into().unwrap_or(u32::MAX));

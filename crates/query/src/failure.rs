@@ -46,14 +46,18 @@ pub enum Failure {
     /// This version of a joined table's head has lost a file, so the query must start again on a later one.
     #[error("{1}")]
     JoinLost(Box<VersionName>, QueryError),
+    /// The node refused a call, which would have waited too long for a core.
+    #[error("the nodes that hold what the query needs are full")]
+    Busy,
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
 impl Failure {
-    /// Whether it was refused for lack of room.
+    /// Whether it was refused for lack of room or of cores.
     pub fn is_overload(&self) -> bool {
-        matches!(self, Self::Query(error) if error.code == ErrorCode::Overloaded)
+        matches!(self, Self::Busy)
+            || matches!(self, Self::Query(error) if error.code == ErrorCode::Overloaded)
     }
 
     /// Whether its time ran out.
@@ -90,7 +94,7 @@ impl Failure {
     pub fn is_skippable(&self) -> bool {
         match self {
             Self::Query(error) => !matches!(error.status(), 400 | 413),
-            failure => !matches!(failure, Self::Outgrown | Self::JoinLost(..)),
+            failure => !matches!(failure, Self::Outgrown | Self::JoinLost(..) | Self::Busy),
         }
     }
 
@@ -101,7 +105,7 @@ impl Failure {
             Self::Unanswered(_) | Self::Cold(_) | Self::NoRoom(_) | Self::NotWarm => {
                 ErrorCode::NodeUnavailable.because(self)
             }
-            Self::Outgrown => ErrorCode::Overloaded.because(self),
+            Self::Outgrown | Self::Busy => ErrorCode::Overloaded.because(self),
             Self::NoStore => ErrorCode::StoreUnavailable.because(self),
             Self::Corrupt(_) => ErrorCode::CorruptFile.because(self),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),

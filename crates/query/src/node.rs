@@ -59,6 +59,7 @@ impl Node {
     ) -> Arc<Self> {
         let fetcher = Fetcher::new(cache.clone());
         let admission = Admission::start();
+        tokio::spawn(admission.clone().follow(cluster.watch()));
         let peers = Peers::new(cluster.clone());
         let (residency, sender) = Residency::start(cluster.clone(), cache.clone(), fetcher.clone());
         let node = Arc::new(Self {
@@ -165,12 +166,12 @@ impl Node {
                 let unopened = if self.tables.is_stuck() { Stock::Lacking } else { Stock::Coming };
                 Ok(reply(table.map_or(unopened, |table| table.share.stock_of(object))))
             }
-            Call::Copies { mut items, replica_of } => {
+            Call::Copies { items, replica_of } => {
                 let tables = self.tables.all();
                 let called = tables.iter().filter(|it| replica_of == Some(home_id(&it.name)));
                 called.for_each(|table| table.share.note_called_as_replica());
-                items.retain(|item| tables.iter().any(|table| table.share.holds(*item)));
-                Ok(reply(items))
+                let held = tables.iter().flat_map(|table| table.share.held_beside(&items));
+                Ok(reply(held.collect_vec()))
             }
             Call::Chunk { object, range, urgency } => {
                 self.sender.chunk((object, range), urgency, self.sender_state()).await

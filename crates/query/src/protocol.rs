@@ -56,7 +56,8 @@ pub enum Call {
     Relay { table: Arc<str>, object: ObjectRef, base: Option<ObjectRef> },
     /// What the node has of an object, as a [`Stock`].
     Holds { table: Arc<str>, object: ObjectRef },
-    /// Those of some routed `items` that the node can answer for without the store, as a `Vec<ObjectId>`.
+    /// Those of some routed `items` that the node can answer for without the store, and all others of
+    /// their tables that it can, as a `Vec<ObjectId>`.
     /// The caller's load may call for it as a replica of a table.
     Copies { items: Vec<ObjectId>, replica_of: Option<ObjectId> },
     /// The bytes in a `range` of an object, if the node's disk has them.

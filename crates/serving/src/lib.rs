@@ -9,6 +9,7 @@
 
 pub mod admission;
 
+mod fading;
 mod owners;
 pub mod placement;
 pub mod residency;

@@ -7,7 +7,7 @@ use std::panic::resume_unwind;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::thread::{ScopedJoinHandle, available_parallelism};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
@@ -88,6 +88,11 @@ impl Cores {
         self.brief_turns.wait_of_next()
     }
 
+    /// How long all computations of light queries that wait will take.
+    pub(super) fn waiting_work(&self) -> Duration {
+        self.brief_turns.backlog().max(self.turns.backlog())
+    }
+
     fn note_wait(&self, waited: Duration) {
         meter::note_queued(waited);
         self.turn_wait.record(waited);
@@ -104,7 +109,7 @@ impl Cores {
             let _thread = self.thread_shares.take(priority).await;
             return watched(None, compute);
         }
-        let (turn, waited) = self.turns.take(priority.client, Instant::now()).await;
+        let (turn, waited) = self.turns.take(priority.client, meter::query_came()).await;
         self.note_wait(waited.unwrap_or_default());
         let compute = || watched(Some(turn), compute);
         // Handing this worker's tasks to another thread leaves both with cold caches.

@@ -4,7 +4,7 @@
 //! that for the store's, and admit more queries just when the cores are full.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -31,7 +31,8 @@ impl CallDecoding {
 impl DecodingTurns for CallDecoding {
     fn take(&self) -> BoxFuture<'_, Box<dyn Send>> {
         let take = async {
-            let (turn, waited) = self.turns.take(self.meter.priority.client, Instant::now()).await;
+            let (turn, waited) =
+                self.turns.take(self.meter.priority.client, self.meter.query_came).await;
             let (waited, mut longest) = (waited.unwrap_or_default(), self.longest_wait.lock());
             self.meter.add_queued(waited.saturating_sub(*longest));
             *longest = waited.max(*longest);
@@ -43,6 +44,8 @@ impl DecodingTurns for CallDecoding {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use futures::poll;
     use lakepin_blocks::Patience;
 

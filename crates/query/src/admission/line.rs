@@ -31,6 +31,11 @@ impl Line {
         Self { gate: Gate::new(cores), next_id: 0, waiting, running }
     }
 
+    /// Takes in how many `nodes` share the cluster's queries.
+    pub fn note_nodes(&mut self, nodes: usize) {
+        self.gate.note_nodes(nodes);
+    }
+
     pub fn arrive(&mut self, priority: Priority, waiter: Waiter) -> QueryId {
         self.next_id += 1;
         self.waiting.insert(self.next_id, waiter);

@@ -27,7 +27,7 @@ pub struct Meter {
     /// That of the client, or of the caller.
     pub(super) patience: Patience,
     /// When the query came to its coordinator.
-    query_came: Instant,
+    pub(super) query_came: Instant,
     /// A query shares it with the calls that it makes to its own node.
     account: AccountId,
     has_outgrown: AtomicBool,

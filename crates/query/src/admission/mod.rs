@@ -30,10 +30,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
+use lakepin_cluster::Members;
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
-use lakepin_serving::admission::{QueryId, Timing};
+use lakepin_serving::admission::{Intake, Offer, QueryId, Timing};
+use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
@@ -68,6 +70,8 @@ pub struct Admission {
     /// By [`Lane`].
     gauges: [Gauges; 3],
     line: Mutex<Line>,
+    intake: Mutex<Intake>,
+    refused_calls: Counter,
 }
 
 /// One query that waits or runs.
@@ -95,6 +99,8 @@ impl Admission {
         let cores = Cores::new();
         Arc::new(Self {
             line: Mutex::new(Line::new(cores.count)),
+            intake: Mutex::new(Intake::new(cores.count, Instant::now().into_std())),
+            refused_calls: counter!("lakepin_calls_refused_total"),
             cores,
             lag: Lag::default(),
             memory: Memory::new(MEMORY_BYTES),
@@ -170,6 +176,31 @@ impl Admission {
         }
         gauges.in_line.record(*ticket.began.insert(Instant::now()) - arrived);
         Ok(ticket)
+    }
+
+    /// Keeps up with the number of the cluster's `members`.
+    pub async fn follow(self: Arc<Self>, mut members: watch::Receiver<Arc<Members>>) {
+        loop {
+            let nodes = members.borrow_and_update().nodes().len();
+            self.line.lock().note_nodes(nodes);
+            self.intake.lock().note_nodes(nodes);
+            let Ok(()) = members.changed().await else { return };
+        }
+    }
+
+    /// Refuses a light query's call that would wait too long, if it meets the async threads' `lag` both ways.
+    pub fn take_call(&self, offer: Offer, lag: Duration) -> Result<(), Failure> {
+        let backlog = 2 * lag + self.cores.waiting_work();
+        if self.intake.lock().takes(offer, backlog, Instant::now().into_std()) {
+            return Ok(());
+        }
+        self.refused_calls.increment(1);
+        Err(Failure::Busy)
+    }
+
+    /// Takes in that such a call has `worked` for so long.
+    pub fn note_call(&self, client: ClientId, worked: Duration) {
+        self.intake.lock().note_work(client, worked, Instant::now().into_std());
     }
 
     /// Ends once a query that outgrew the light lane has shown `shape` to be heavy.
@@ -309,6 +340,7 @@ impl Ticket {
     fn leave<T>(mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
         self.ending = match &outcome {
             Ok(_) => Ending::Answered,
+            Err(Failure::Busy) => Ending::Other,
             Err(failure) if failure.is_overload() => Ending::Full,
             Err(Failure::Outgrown) => Ending::Outgrown,
             Err(_) => Ending::Other,
@@ -380,6 +412,21 @@ mod tests {
         };
         let (turn, ()) = tokio::join!(admission.await_peak(all, patience), work);
         assert_eq!((turn.is_err(), began.elapsed()), (true, 3 * patience));
+    }
+
+    /// Known bug H373. No node refuses the calls of heavy queries, so they wait in their coordinators' lines.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the refusal came late")]
+    async fn among_many_nodes_heavy_queries_that_cannot_start_in_time_are_refused_at_once() {
+        let admission = Admission::start();
+        admission.line.lock().note_nodes(250);
+        let (request, began) = (SearchRequest::default(), Instant::now());
+        let deadline = began + Duration::from_secs(5);
+        let admit = || admission.admit(ClientId(1), "db.t", &request, true, deadline, |_| ());
+        let _running: Vec<_> = std::iter::from_fn(|| admit().now_or_never()?.ok()).collect();
+        let waiting = futures::future::join_all((0..10).map(|_| admit().map(|_| began.elapsed())));
+        let first = waiting.await.into_iter().min().unwrap();
+        assert!(first < Duration::from_secs(1), "the refusal came late: {first:?}");
     }
 
     /// H624.

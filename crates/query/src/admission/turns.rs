@@ -13,12 +13,20 @@ use tokio::sync::oneshot;
 use super::ClientId;
 use super::lanes::LONGEST_LIGHT_PIECE;
 
+/// The pace is the mean of about so many turns.
+const PACED_BY: u32 = 32;
+
 #[derive(Clone)]
 pub struct Turns(Arc<Mutex<TurnsState>>);
 
 struct TurnsState {
     free: usize,
     line: RunQueue<Waiter>,
+    /// Those in line that have not been cancelled.
+    waiting: u32,
+    /// How far apart recent turns end while all cores are taken.
+    pace: Duration,
+    cores: u32,
 }
 
 struct Waiter {
@@ -36,7 +44,9 @@ pub struct CoreTurn {
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        Self(Arc::new(Mutex::new(TurnsState { free: cores, line: RunQueue::default() })))
+        let (line, waiting, pace) = Default::default();
+        let state = TurnsState { free: cores, line, waiting, pace, cores: cores as u32 };
+        Self(Arc::new(Mutex::new(state)))
     }
 
     /// A turn for work that `came` then, and how long it waited, if it had to.
@@ -50,10 +60,12 @@ impl Turns {
             }
             let (since, (go, may_go)) = (Instant::now(), oneshot::channel());
             state.line.push(came, Waiter { client, since, go });
+            state.waiting += 1;
             (since, may_go)
         };
         // A call can be cancelled just as it gets its turn.
         let mut may_go = scopeguard::guard(may_go, |mut may_go| {
+            self.0.lock().waiting -= 1;
             may_go.close();
             if may_go.try_recv().is_ok() {
                 self.pass_on();
@@ -70,7 +82,13 @@ impl Turns {
 
     /// How long the search that is next has waited.
     pub fn wait_of_next(&self) -> Duration {
-        self.0.lock().line.peek().map_or(Duration::ZERO, |next| next.since.elapsed())
+        self.0.lock().line.iter().next().map_or(Duration::ZERO, |next| next.since.elapsed())
+    }
+
+    /// How long it will take until all that wait have had their turns.
+    pub fn backlog(&self) -> Duration {
+        let state = self.0.lock();
+        state.pace * state.waiting
     }
 
     fn pass_on(&self) {
@@ -86,9 +104,12 @@ impl Turns {
 
 impl Drop for CoreTurn {
     fn drop(&mut self) {
-        if self.began.elapsed() > LONGEST_LIGHT_PIECE {
-            self.of.0.lock().line.send_back(|waiter| waiter.client == self.client);
+        let (took, mut state) = (self.began.elapsed(), self.of.0.lock());
+        state.pace = (state.pace * (PACED_BY - 1) + took / state.cores) / PACED_BY;
+        if took > LONGEST_LIGHT_PIECE {
+            state.line.send_back(|waiter| waiter.client == self.client);
         }
+        drop(state);
         self.of.pass_on();
     }
 }

@@ -222,14 +222,14 @@ async fn ask(peers: Peers, router: Arc<Mutex<Router>>, question: Question) {
 }
 
 fn verdict<T>(reply: &Result<T>) -> CallEnd {
-    use ErrorCode::{CatalogUnavailable, NotFound, Overloaded, StoreUnavailable};
+    use ErrorCode::{CatalogUnavailable, NotFound, StoreUnavailable};
     match reply {
         Ok(_) => CallEnd::Answered,
         Err(Failure::Cold(offsets)) => CallEnd::Cold(offsets.clone()),
         Err(Failure::NoRoom(offsets)) => CallEnd::NoRoom(offsets.clone()),
         Err(Failure::NoStore) => CallEnd::NoStore,
         Err(Failure::Unanswered(_)) => CallEnd::Unreachable,
-        Err(Failure::Query(error)) if error.code == Overloaded => CallEnd::Full,
+        Err(failure) if failure.is_overload() => CallEnd::Full,
         Err(Failure::Query(QueryError {
             code: CatalogUnavailable | NotFound | StoreUnavailable,
             ..
@@ -251,5 +251,13 @@ mod tests {
     fn a_call_whose_time_ran_out_on_its_node_is_not_repeated() {
         let late = Failure::from(lakepin_blocks::Error::Late);
         assert_eq!(verdict::<()>(&Err(late)), CallEnd::BadRequest);
+    }
+
+    /// H373.
+    #[test]
+    fn a_call_that_a_full_node_refuses_goes_to_another_and_is_never_skipped() {
+        assert_eq!(verdict::<()>(&Err(Failure::Busy)), CallEnd::Full);
+        assert!(!Failure::Busy.is_skippable() && Failure::Busy.is_strain());
+        assert_eq!(Failure::Busy.for_client(false).status(), 429);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_cluster::NodeId;
-use lakepin_serving::placement::{LEAST_OWNERS, Placement};
+use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::{Routes, Seat, Turn, View};
 
 /// The routes of one search. Its items are the stripes.
@@ -28,8 +28,8 @@ impl StripeRoutes {
         const LEAST_DELAY: Duration = Duration::from_millis(1);
         let (router, now) = (&*view.router, view.now);
         let owners = |&copy: &u32| {
-            let seats = placement.seats(copy, Turn::FIRST).take(LEAST_OWNERS);
-            seats.filter(|seat| seat.is_owner).map(move |seat| (copy, seat))
+            let seats = placement.seats(copy, Turn::FIRST);
+            seats.take_while(|seat| seat.is_owner).map(move |seat| (copy, seat))
         };
         let held = copies.iter().flatten().flat_map(owners).counts_by(|(_, seat)| seat.node);
         let mean_wait = |(node, copies): (NodeId, usize)| match node == me {
@@ -77,5 +77,41 @@ impl Routes for StripeRoutes {
 
     fn replica(&self, _stripe: u32, _group: usize) -> Option<Seat> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use lakepin_blocks::ObjectId;
+    use lakepin_cluster::{Capacity, Profile};
+    use lakepin_serving::residency::{Role, Tense};
+    use lakepin_serving::routing::Router;
+
+    use super::*;
+
+    /// A billion rows have six stripes with three copies each.
+    #[test]
+    fn h454_the_owners_in_all_zones_hold_the_stripes_and_share_their_work() {
+        let node = |number| NodeId(([127, 0, 0, 1], number).into());
+        let member = |number: u16| {
+            let profile = Profile::new(node(number), None, Some(&(number % 3).to_string()));
+            let size = Capacity { disk_mib: 1, ..Capacity::default() };
+            (node(number), Profile { size, ..profile })
+        };
+        let parts = (0..18).map(|copy| (ObjectId::derived(copy), 1)).collect_vec();
+        let placement = Placement::new(&Arc::new((0..63).map(member).collect()), &parts, None);
+        assert!(Role::of_further_copy(placement.standing(17, 2), Tense::Current).is_some());
+
+        let copies = (0..6).map(|stripe| (stripe..18).step_by(6).collect_vec()).collect_vec();
+        let (placement, me, now) = (Arc::new(placement), node(63), Instant::now());
+        let (router, own_queue) = (&mut Router::new(me, now), &|| Duration::ZERO);
+        let view = View { router, silent_since: &|_| None, own_queue, now };
+        let asked = (0..1000).flat_map(|_| {
+            let routes = StripeRoutes::new(placement.clone(), &copies, &view, me);
+            (0..6).map(move |stripe| routes.seats(stripe, Turn::FIRST).next().unwrap().node)
+        });
+        assert_eq!(asked.unique().count(), 54);
     }
 }

@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{LifeStage, NodeCache};
-use lakepin_serving::placement::{LEAST_OWNERS, Standing};
+use lakepin_serving::placement::Standing;
 use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
 use lakepin_version::SegmentEntry;
 use strum::VariantArray;
@@ -135,7 +135,7 @@ impl HeldParts {
             };
             let held = || part.copied().iter().map(|it| cache.disk_bytes_of(it.id)).sum::<u64>();
             let role = match is_further_copy {
-                true => Role::of_further_copy(rank, tense),
+                true => Role::of_further_copy(standing, tense),
                 false => Role::of(standing, tense, asked.is_some(), 2 * held() > bytes),
             };
             let role = role.map(|role| role.sharing(spare.get(&id), all_calls, now));
@@ -414,9 +414,7 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let part = version.parts(kind)[index as usize].clone();
             let first = first_copy(version.parts(kind), index);
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
-            let usual_rank = || placement.usual_rank_of(version.objects.peers.cluster.me(), index);
-            let replaces_lost =
-                is_further_copy && usual_rank().is_none_or(|rank| rank >= LEAST_OWNERS);
+            let replaces_lost = is_further_copy && placement.replaces_lost(index, rank);
             let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
             let (takes_turns, standing) =
                 (placement.takes_turns(index, rank), placement.standing(index, rank));

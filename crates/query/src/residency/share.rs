@@ -154,9 +154,13 @@ impl NodeShare {
         needed.values().chain(spare.values()).any(|calls| calls.is_relied_on(now))
     }
 
-    /// Whether the node could answer for a routed `item` when it last planned.
-    pub fn holds(&self, item: ObjectId) -> bool {
-        self.planned.lock().as_ref().is_some_and(|planned| planned.held.contains(&item))
+    /// All routed items that the node could answer for when it last planned, if one of `items` is among them.
+    /// A coordinator of few queries would otherwise have to ask again with each.
+    pub fn held_beside(&self, items: &[ObjectId]) -> Vec<ObjectId> {
+        let planned = self.planned.lock();
+        let held = planned.as_ref().map(|planned| &planned.held);
+        let held = held.filter(|held| items.iter().any(|item| held.contains(item)));
+        held.into_iter().flatten().copied().collect()
     }
 
     pub fn stock_of(&self, object: ObjectRef) -> Stock {

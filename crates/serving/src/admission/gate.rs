@@ -10,6 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::bill::Bill;
+use super::intake::FEW_NODES;
 use super::priority::{ClientId, Lane, Priority};
 use super::window::AdmissionWindow;
 
@@ -92,6 +93,13 @@ impl Gate {
             lines: Lane::ALL.map(|lane| LaneQueue::new(cores, lane)),
             queries: HashMap::default(),
         }
+    }
+
+    /// Takes in how many `nodes` share the cluster's queries. Among many, the few light ones that may always
+    /// wait may as well run. They would take seconds to leave the line, and the nodes that they call can refuse.
+    pub fn note_nodes(&mut self, nodes: usize) {
+        let queries = if nodes > FEW_NODES { Lane::Light.fewest_waiting() } else { 0 };
+        self.lines[Lane::Light as usize].window.keep_open(queries);
     }
 
     /// Puts a query in line. If that is full, it refuses this query, or else older ones of its client.

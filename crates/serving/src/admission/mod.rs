@@ -1,7 +1,8 @@
-//! Which of its clients' queries a node runs, and in what order.
+//! Which of its clients' queries a node runs and in what order, and which calls it takes.
 
 mod bill;
 mod gate;
+mod intake;
 mod priority;
 mod run_queue;
 #[cfg(test)]
@@ -10,5 +11,6 @@ mod window;
 
 pub use bill::{Bill, Timing};
 pub use gate::{Gate, Occupancy, QueryId, Refused};
+pub use intake::{Intake, Offer};
 pub use priority::{ClientId, Lane, Priority};
 pub use run_queue::RunQueue;

@@ -37,8 +37,8 @@ impl<T> RunQueue<T> {
         self.waiting.pop_first().map(|(_, work)| work)
     }
 
-    /// The work that is to run next.
-    pub fn peek(&self) -> Option<&T> {
-        self.waiting.values().next()
+    /// All work, in the order in which it is to run.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.waiting.values()
     }
 }

@@ -25,6 +25,8 @@ const PEAK_FADES: f64 = 0.25;
 
 pub(super) struct AdmissionWindow {
     size: f64,
+    /// This many may run, whatever they cost.
+    smallest: f64,
     cores: f64,
     /// Its size at rest, if queries cost little or have yet to show their cost.
     most_at_rest: f64,
@@ -41,12 +43,19 @@ impl AdmissionWindow {
         let most_at_rest = SMALLEST.max((cores * lane.resting_per_core()) as f64);
         Self {
             size: most_at_rest,
+            smallest: SMALLEST,
             cores: cores as f64,
             most_at_rest,
             cost: None,
             fullness: 0.0,
             busiest: 0.0,
         }
+    }
+
+    /// Lets at least so many `queries` run from now on.
+    pub fn keep_open(&mut self, queries: usize) {
+        self.smallest = SMALLEST.max(queries as f64);
+        self.size = self.size.max(self.smallest);
     }
 
     /// The mean CPU time of recent queries.
@@ -108,7 +117,7 @@ impl AdmissionWindow {
     /// So few cannot make a queue as long as the target. One that other programs cause would not go
     /// away, however little was admitted.
     fn harmless(&self) -> f64 {
-        SMALLEST.max(self.resting() * TARGET_QUEUE.div_duration_f64(RESTING_WORK))
+        self.smallest.max(self.resting() * TARGET_QUEUE.div_duration_f64(RESTING_WORK))
     }
 
     fn resting(&self) -> f64 {

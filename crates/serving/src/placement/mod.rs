@@ -233,9 +233,9 @@ impl Placement {
             && (1..self.parts[index as usize].sides.len()).contains(&rank)
     }
 
-    /// Where `node` stood on the route of the part at `index` before any node was lost.
-    pub fn usual_rank_of(&self, node: NodeId, index: u32) -> Option<usize> {
-        self.before_loss.as_deref().unwrap_or(self).rank_of(node, index)
+    /// Whether that node would own no such part without a loss of nodes.
+    pub fn replaces_lost(&self, index: u32, rank: usize) -> bool {
+        rank >= self.parts[index as usize].sides.len()
     }
 
     /// What that node is to the part.

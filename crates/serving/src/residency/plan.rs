@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Instant;
 
 use super::Asked;
-use crate::placement::{LEAST_OWNERS, Standing};
+use crate::placement::Standing;
 
 /// How much of the disk parts may fill. Queries stall if they come to need one that is missing.
 const PARTS_PERCENT: u64 = 99;
@@ -116,10 +116,10 @@ impl Role {
         }
     }
 
-    /// The role for a further copy of a part, which has owners of its own. Two of them hold it.
-    pub fn of_further_copy(rank: usize, tense: Tense) -> Option<Self> {
+    /// The role for a further copy of a part, which has owners of its own. Only those hold it.
+    pub fn of_further_copy(standing: Standing, tense: Tense) -> Option<Self> {
         let role = if tense == Tense::Coming { Self::WillAnswer } else { Self::Replicates };
-        (rank < LEAST_OWNERS).then_some(role)
+        (standing != Standing::Other).then_some(role)
     }
 }
 

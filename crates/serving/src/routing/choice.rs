@@ -116,6 +116,8 @@ impl Choice {
 pub(super) struct ChoiceLimits {
     /// The nodes that are still being waited for, or had no room for the work.
     pub busy: Vec<NodeId>,
+    /// Whether one of them is still being waited for.
+    pub is_under_way: bool,
     pub declined: Vec<NodeId>,
     pub failed: Vec<NodeId>,
 }
@@ -186,21 +188,25 @@ impl<'a, R: Routes> Chooser<'a, R> {
     /// Compares as many living nodes with a copy as the item has owners. A later one takes over only if it
     /// would be quicker with twice its queue. When all are busy, nothing therefore moves or is doubled.
     fn quickest_holder(&mut self, item: u32) -> Option<NodeId> {
-        let Self { view, routes, turn, margin, .. } = *self;
+        let Self { view, limits, routes, turn, margin, .. } = *self;
         let (id, placement) = (routes.id(item), routes.placement());
         let replica = self.replica(item);
         let mut left = placement.owners(routes.part(item)).count() + usize::from(replica.is_some());
-        // A call that is under way, or was refused, is repeated only on a node with a short queue.
-        let (mut best, mut to_beat) = (None, self.awaits_living().then_some(COLD));
+        // A call that is under way is repeated only on a prompt node, and a refused one on any that is not full.
+        let is_repeat = self.awaits_living();
+        let (mut best, mut to_beat) = (None, (is_repeat && limits.is_under_way).then_some(COLD));
         for seat @ Seat { node, .. } in replica.into_iter().chain(routes.seats(item, turn)) {
             if left == 0 || to_beat.is_some_and(|it| it <= margin) {
                 break;
             }
-            let is_left_behind = || !seat.is_owner && placement.has_left_behind(node);
-            if !self.is_free(node) || best.is_some_and(|it| it == node || is_left_behind()) {
+            let is_full = || 2 * view.router.shown_delay(node, view.now) >= COLD;
+            if !self.is_free(node) || best == Some(node) || is_repeat && is_full() {
                 continue;
             }
-            if !view.router.copies.holds(seat, id) {
+            // Dozens of nodes have owned something while the cluster started, and would all decline.
+            let may_guess = seat.is_owner || !(is_repeat || placement.has_left_behind(node));
+            let is_likely_warm = seat.is_likely_warm && may_guess;
+            if !view.router.copies.holds(Seat { is_likely_warm, ..seat }, id) {
                 seat.is_owner.then(|| self.doubts.entry(node).or_default().push(id));
                 continue;
             }

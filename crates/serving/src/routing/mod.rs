@@ -6,7 +6,6 @@
 
 mod choice;
 mod copies;
-mod fading;
 mod round;
 mod router;
 #[cfg(test)]

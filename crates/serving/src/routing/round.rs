@@ -265,6 +265,7 @@ impl<R: Routes> Round<R> {
                 Some(_) => &mut limits.failed,
             };
             nodes.push(choice.node);
+            limits.is_under_way |= verdict.is_none();
         }
         let shares = self.share_out(&self.attempts[call].items, limits, extra, view);
         shares.map(|shares| self.add(shares, Some(call), view.now)).is_some()

@@ -7,8 +7,8 @@ use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
 use super::copies::Copies;
-use super::fading::{Fading, FadingMean};
 use super::waits::WAIT_MEMORY;
+use crate::fading::{Fading, FadingMean};
 use crate::spread::Spread;
 
 /// The delay that is expected of a node that is silent, refuses connections or cannot read the store.

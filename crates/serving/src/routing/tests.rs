@@ -286,6 +286,25 @@ fn no_node_that_the_home_has_left_behind_is_called_beside_an_owner() {
     assert!(called.iter().all(|port| home.contains(&node(*port))), "{called:?}");
 }
 
+/// H373.
+#[test]
+fn a_call_that_is_late_or_refused_is_repeated_on_no_former_owner() {
+    let placement =
+        in_zones(0..100, LifeStage::Serving, Some(&in_zones(0..40, LifeStage::Serving, None)));
+    for (item, is_late) in (0..250).cartesian_product([false, true]) {
+        let mut rig = Rig::new();
+        let mut round = rig.with_view(|view| Round::start(&placement, &[item], LIGHT, view));
+        while let Some(RoutedCall { id, node, .. }) = round.next_call() {
+            assert!(placement.owners(item).contains(&node), "{item}");
+            rig.now += Duration::from_millis(600);
+            rig.with_view(|view| match is_late {
+                true => round.check(view),
+                false => round.end_call(id, CallEnd::Full, view),
+            });
+        }
+    }
+}
+
 /// H623.
 #[test]
 fn a_partial_round_splits_no_call_that_is_only_late_or_refused() {

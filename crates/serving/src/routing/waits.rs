@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::fading::FadingMean;
+use crate::fading::FadingMean;
 
 /// A node's mean is over about this long.
 pub(super) const WAIT_MEMORY: Duration = Duration::from_secs(3);

@@ -17,7 +17,7 @@ const STALLS: [(Trouble, Time, Time); 4] = [
 const BUSY_LASTS: f64 = (250 * MS) as f64;
 
 pub struct Cores {
-    count: usize,
+    pub count: usize,
     pub free: usize,
     /// Each with the time when it came.
     pub queue: RunQueue<(Request, Time)>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use lakepin_cluster::NodeId;
-use lakepin_serving::admission::{Bill, Priority, Refused, Timing};
+use lakepin_serving::admission::{Bill, ClientId, Offer, Priority, Refused, Timing};
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::*;
 
@@ -18,6 +18,8 @@ use crate::world::{Event, NodeEvent, World, id, index};
 
 pub const DEADLINE: Time = 5 * SECOND;
 const DECLINE_CPU: Time = 20;
+/// Meanwhile the other nodes of a round go on with their calls.
+const REFUSAL_TIME: Time = 2 * MS;
 /// A cold search reads this much of a segment, and decoding it takes this many times the CPU.
 const COLD_BYTES: u64 = 2 << 20;
 const COLD_CPU_FACTOR: u64 = 6;
@@ -114,6 +116,7 @@ impl World {
         };
         self.sent += 1;
         let (number, it) = (self.sent, &mut self.nodes[node]);
+        it.gate.note_nodes(it.members.nodes().len());
         let admits_all = self.schedule.bug == Some(Bug::AdmitsAll);
         let refused = (!admits_all).then(|| it.gate.arrive(number, Priority::default()).err());
         let refused = refused.flatten().map_or(Vec::new(), |Refused(queries)| queries);
@@ -392,7 +395,7 @@ impl World {
         }
     }
 
-    fn reply(&mut self, node: usize, request: Request, verdict: CallEnd) {
+    pub fn reply(&mut self, node: usize, request: Request, verdict: CallEnd) {
         self.drop_request(node, request);
         let Some(caller) = self.caller_of(request) else { return };
         if self.is_cut(caller, node) {
@@ -445,12 +448,37 @@ impl World {
 /// The callee's side.
 impl World {
     pub fn receive_call(&mut self, node: usize, request: Request) {
-        if self.caller_of(request).is_some() {
-            self.call_of(request).unread = self.nodes[node].cores.stall_left(self.now);
-            self.nodes[node].calls += 1;
-            self.record.note_held_calls(self.nodes[node].calls);
-            self.enqueue(node, request);
+        if self.caller_of(request).is_none() {
+            return;
         }
+        self.call_of(request).unread = self.nodes[node].cores.stall_left(self.now);
+        self.nodes[node].calls += 1;
+        self.record.note_held_calls(self.nodes[node].calls);
+        let query_age = Duration::from_micros(self.now - self.queries[&request.query].due);
+        let patience = Duration::from_micros(DEADLINE).saturating_sub(query_age);
+        let offer = Offer { client: ClientId::default(), query_age, patience };
+        let (backlog, now) = (self.wanted_backlog(node), self.instant());
+        let it = &mut self.nodes[node];
+        it.intake.note_nodes(it.members.nodes().len());
+        if it.intake.takes(offer, backlog, now) {
+            return self.enqueue(node, request);
+        }
+        let unread = self.call_of(request).unread;
+        self.after(unread + REFUSAL_TIME, node, NodeEvent::Refuses(request));
+    }
+
+    /// How long the calls that have not been given up will keep the cores of `node`.
+    fn wanted_backlog(&self, node: usize) -> Duration {
+        let it = &self.nodes[node];
+        let most = it.cores.lag() * it.slowness();
+        let takes_all = self.has_bug(Bug::TakesAllCalls) || self.has_bug(Bug::AdmitsAll);
+        // A short one makes no difference, nor does any among few nodes, and counting takes long.
+        if takes_all || most < 75 * MS || it.members.nodes().len() <= 12 {
+            return Duration::ZERO;
+        }
+        let wanted = it.cores.queue.iter().filter(|(it, _)| self.caller_of(*it).is_some());
+        let cpu: Time = wanted.map(|(request, _)| Time::from(request.cpu)).sum();
+        Duration::from_micros(cpu * it.slowness() / it.cores.count as Time)
     }
 
     fn drop_request(&mut self, node: usize, request: Request) {
@@ -489,7 +517,8 @@ impl World {
             let cores = &mut self.nodes[node].cores;
             cores.free -= 1;
             cores.note_work(cpu * slowness, self.now);
-            let stolen = cores.stolen;
+            let (stolen, now) = (cores.stolen, self.instant());
+            self.nodes[node].intake.note_work(ClientId::default(), Duration::from_micros(cpu), now);
             self.after(cpu * slowness, node, NodeEvent::WorkEnds { request, stolen });
         }
     }

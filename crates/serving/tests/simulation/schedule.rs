@@ -136,6 +136,8 @@ pub enum Bug {
     NeverForgets,
     /// Every query is admitted.
     AdmitsAll,
+    /// A node takes every call, however long that will wait.
+    TakesAllCalls,
     /// Copies are neither paced nor cancelled.
     CopiesAllAtOnce,
     /// Admission takes the time that a call spends on the network for a queue.

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use foldhash::HashMap;
 use lakepin_cluster::{LifeStage, Members, NodeId};
-use lakepin_serving::admission::Gate;
+use lakepin_serving::admission::{Gate, Intake};
 use lakepin_serving::residency::Settling;
-use lakepin_serving::routing::{Router, Waits};
+use lakepin_serving::routing::{CallEnd, Router, Waits};
 
 use crate::cores::Cores;
 use crate::disks::Disk;
@@ -63,6 +63,7 @@ pub enum NodeEvent {
     Resumes(Trouble),
     InterruptionEnds,
     ReadEnds(Request),
+    Refuses(Request),
     StoreSends { bytes: u64 },
     Check { query: u64, stage: u8 },
     HearsOfMembers,
@@ -86,6 +87,7 @@ pub struct Node {
     /// That of the version which queries are about to move to, once it has planned for that.
     pub next_layout: Option<Rc<Layout>>,
     pub gate: Gate,
+    pub intake: Intake,
     pub router: Router,
     pub waits: Waits,
     /// Since when each peer that does not answer has owed this node a reply.
@@ -144,6 +146,7 @@ impl Node {
             layout,
             next_layout: None,
             gate: Gate::new(cores),
+            intake: Intake::new(cores, now),
             router: Router::new(id(node), now),
             waits: Waits::new(now),
             owed_since: HashMap::default(),
@@ -258,6 +261,7 @@ impl World {
             NodeEvent::Stalls(trouble) => self.stall(node, trouble),
             NodeEvent::Resumes(trouble) => self.end_stall(node, trouble),
             NodeEvent::InterruptionEnds => self.start_work(node),
+            NodeEvent::Refuses(request) => self.reply(node, request, CallEnd::Full),
             NodeEvent::ReadEnds(request) => self.end_read(node, request),
             NodeEvent::StoreSends { bytes } => {
                 self.nodes[node].disk.reading_bytes -= bytes;

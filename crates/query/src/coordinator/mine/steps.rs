@@ -177,6 +177,7 @@ fn may_pass(failure: &Failure) -> bool {
         | Failure::Cold(_)
         | Failure::NoRoom(_)
         | Failure::NotWarm
+        | Failure::Busy
         | Failure::NoStore => true,
         Failure::Vanished(_)
         | Failure::IndexLost(_)

@@ -134,3 +134,14 @@ fn a_node_that_leaves_moves_no_more_of_a_table_that_grew_from_nothing() {
     }
     table.check_leaving();
 }
+
+#[test]
+#[should_panic(expected = "segments moved")]
+fn h627_deleting_most_of_a_table_moves_none_of_the_rest() {
+    let mut table = Table::new(0);
+    let before = table.owners(0..NODES);
+    table.segments.truncate(100);
+    table.slots = table.slots.after(&table.segments);
+    let moved = table.shares(&table.owners(0..NODES), |id, owner| !before[&id].contains(&owner));
+    assert!(moved == 0.0, "segments moved: {moved} shares");
+}

@@ -1,10 +1,10 @@
-//! Numbers that a router forgets by degrees.
+//! Numbers that a node forgets by degrees.
 
 use std::time::{Duration, Instant};
 
 /// A number that fades towards zero.
 #[derive(Clone, Copy)]
-pub(super) struct Fading {
+pub(crate) struct Fading {
     pub value: f64,
     pub since: Instant,
 }
@@ -21,7 +21,7 @@ impl Fading {
 
 /// The mean of the samples of about one lifetime, and of one more sample of zero.
 #[derive(Clone, Copy)]
-pub(super) struct FadingMean {
+pub(crate) struct FadingMean {
     sum: f64,
     pub count: Fading,
 }
