@@ -143,6 +143,7 @@ An entry whose code has been deleted says so under its title.
 |---|---|---|
 | [serving](serving.md) | One model for routing, and one plan for residency | Partly replaced by [taking-turns](taking-turns.md) |
 | [one-copy-a-zone](one-copy-a-zone.md) | Three copies, and no cold call while a copy lives | Current |
+| [full-nodes-refuse](full-nodes-refuse.md) | Among many nodes, the one that is called refuses an overload | Current |
 | [slow-hosts](slow-hosts.md) | A node tells of its own waits, and a light query keeps to one zone | Current |
 | [copies-in-spare-time](copies-in-spare-time.md) | One pace for copying and sending, and merges that arrive warm | Current |
 | [taking-turns](taking-turns.md) | Two warm sides, copies in idle time, and the newest query first | Partly replaced by [one-copy-a-zone](one-copy-a-zone.md) |
@@ -207,6 +208,7 @@ An entry whose code has been deleted says so under its title.
 | [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
 | [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Earlier figures |
 | [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Earlier figures |
+| [a-thousand-nodes](a-thousand-nodes.md) | 252 and 1,008 nodes at 800 queries a second | Current figures |
 | [billion-in-a-fleets-order](billion-in-a-fleets-order.md) | The same load on interleaved rows, with a copy in each zone | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |

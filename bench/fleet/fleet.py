@@ -103,16 +103,14 @@ class Fleet:
     def run(self, *arguments: str) -> None:
         os.execv(self.lakepin, [self.lakepin, *arguments])
 
-    def start(self, name: str, *arguments: str, program: str = "") -> None:
+    def start(self, name: str, *arguments: str, program: str = "", client: str = "other") -> None:
+        command, env = [program or self.lakepin, *arguments], {"AWS_ACCESS_KEY_ID": client}
         with Path(self.logs, f"{name}.log").open("ab") as log:
-            process = subprocess.Popen(
-                [program or self.lakepin, *arguments], stdout=log, stderr=log
-            )
+            process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | env)
         (HOME / f"{name}.pid").write_text(str(process.pid))
 
     def serve(self, more: list[str]) -> None:
         """Starts those of this machine's nodes that are not running."""
-        os.environ["AWS_ACCESS_KEY_ID"] = "query"
         for number in range(self.per_machine):
             settings = flags(
                 listen=self.listen(NODE_PORT + number),
@@ -122,7 +120,7 @@ class Fleet:
                 cache_dir=HOME / f"cache{number}",
             )
             if not (HOME / f"serve{number}.pid").exists():
-                self.start(f"serve{number}", "serve", *settings, *more)
+                self.start(f"serve{number}", "serve", *settings, *more, client="query")
 
     def kernel_counts(self) -> Counter[str]:
         """Nothing, unless `count` runs on every query machine."""
@@ -157,8 +155,12 @@ def pid_files(*names: str) -> list[Path]:
 
 
 def end(names: list[str], how: signal.Signals) -> None:
+    end_all(pid_files(*names), how)
+
+
+def end_all(files: list[Path], how: signal.Signals) -> None:
     processes = []
-    for file in pid_files(*names):
+    for file in files:
         with suppress(ProcessLookupError):
             processes.append(os.pidfd_open(int(file.read_text())))
             signal.pidfd_send_signal(processes[-1], how)

@@ -82,7 +82,7 @@ class Run:
                 self.take("create", dimensions=args.dimensions, streams=args.streams)
             self.wait("write", self.workers)
             with self.step("index"):
-                self.take("declare", wait=True)
+                self.take("declare", wait=True, max_segment_rows=args.segment_rows or None)
             with self.step("directory"):
                 self.wait("serve", fleet.nodes)
                 while not is_covered(fleet.urls[0]):
@@ -115,7 +115,8 @@ class Run:
                 self.wait_for_copies()
 
     def serve(self) -> None:
-        self.take("serve", cache_memory=self.args.cache_memory, cache_disk=self.args.cache_disk)
+        caches = {"cache_memory": self.args.cache_memory, "cache_disk": self.args.cache_disk}
+        self.fleet.serve(flags(threads=self.args.threads or None, **caches))
 
     def wait_for_copies(self) -> None:
         own = f"http://{self.fleet.me}:{NODE_PORT}"
@@ -154,18 +155,18 @@ class Run:
         if any([writer.wait() for writer in writers]):
             raise SystemExit("a writer failed")
 
-    def send(self, seconds: int) -> None:
+    def send(self, seconds: int, warm_up_s: int = LEAD_S // 2) -> subprocess.Popen[bytes]:
         """Leaves the load waiting for its scanners, if it has answers to check."""
         args, name, logs = self.args, self.args.name, Path(self.fleet.logs)
         settings = flags(
             rate=args.rate,
             kind=args.kinds,
             balance=True,
-            warm_up=f"{LEAD_S // 2}s",
+            warm_up=f"{warm_up_s}s",
             duration=f"{seconds}s",
             check=args.check,
-            scanners=args.scanners if args.check else None,
-            scan_folder=self.scan_folder if args.check else None,
+            scanners=args.scanners if args.check and args.scanners else None,
+            scan_folder=self.scan_folder if args.check and args.scanners else None,
             json=logs / f"{name}.json",
             times=logs / f"{name}-times.csv",
         )
@@ -186,6 +187,7 @@ class Run:
                     with self.step(f"{name} {phase}"):
                         ends += length
                         time.sleep(ends - time.time())
+        return load
 
     @contextmanager
     def metering(self) -> Iterator[None]:
@@ -227,11 +229,10 @@ def is_covered(url: str) -> bool:
     return False
 
 
-if __name__ == "__main__":
+def parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("acts", nargs="+", choices=["build", "load", "check"])
     for flag, default, meaning in [
         ("subnet", "10.0.0.0/8", "the machines that may use the catalog"),
         ("rows", 1_000_000_000, "at the start"),
@@ -241,6 +242,8 @@ if __name__ == "__main__":
         ("file-rows", FILE_ROWS, "in a data file"),
         ("layout", "pyiceberg", "whose Parquet defaults to follow"),
         ("parallel-files", 3, "that a share writes at once. The ingest writes at least 8"),
+        ("segment-rows", 0, "the most in a segment, if that is to be limited"),
+        ("threads", 0, "of each node, if not one for each core"),
         ("indexer-memory", "8GiB", "of each indexer"),
         ("planner-lead", 5, "seconds by which the lasting indexers start earlier"),
         ("cache-memory", "5GB", "of each node"),
@@ -258,7 +261,13 @@ if __name__ == "__main__":
     ]:
         text = f"{meaning} [default: %(default)s]"
         parser.add_argument(f"--{flag}", type=type(default), default=default, help=text)
-    args = parser.parse_args()
+    return parser
+
+
+if __name__ == "__main__":
+    arguments = parser(__doc__)
+    arguments.add_argument("acts", nargs="+", choices=["build", "load", "check"])
+    args = arguments.parse_args()
     run = Run(steps.load_fleet(), args)
     for act in args.acts:
         getattr(run, act)()

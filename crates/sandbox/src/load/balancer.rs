@@ -10,6 +10,8 @@ use tokio::task::JoinSet;
 use super::client::{Health, LoadClient, NoAnswer, TimedAnswer};
 
 const CHECK_PAUSE: Duration = Duration::from_millis(50);
+/// Among many nodes it is this much for each, or the checks would be most of the load.
+const CHECK_PAUSE_A_NODE: Duration = Duration::from_micros(500);
 const CHECK_LIMIT: Duration = Duration::from_millis(150);
 
 /// The node that had a query last, and what came of it.
@@ -24,12 +26,13 @@ pub struct Balancer {
 impl Balancer {
     pub fn start(client: Arc<LoadClient>) -> Self {
         let mut checks = JoinSet::new();
+        let pause = CHECK_PAUSE.max(CHECK_PAUSE_A_NODE * client.nodes() as u32);
         let start_checking = |node| {
             let (client, (verdict, health)) = (client.clone(), watch::channel(Health::Ready));
             checks.spawn(async move {
                 loop {
                     verdict.send_replace(client.health(node, CHECK_LIMIT).await);
-                    tokio::time::sleep(CHECK_PAUSE).await;
+                    tokio::time::sleep(pause).await;
                 }
             });
             health
