@@ -18,7 +18,7 @@ They hold beyond 12 nodes. Smaller clusters are admitted as before, since a gate
 - The coordinator then asks another owner that has not shown a long queue. If there is none, the query gets 429, also with `allow_partial`.
 - A calm node bears a second more. Long waits use that grace up, and it returns once nothing has been refused for a second.
 - A query that has run for a while may wait twice as long, and a client that uses less of the node may wait longer by as much.
-- A gate lets 16 light queries run, whatever their waits.
+- A gate lets 32 light queries run, whatever their waits.
 - A repeated call goes only to an owner, or to a node that has told of its copy. That holds for any number of nodes.
 - The longer searches of light queries get their cores by the query's age, as the brief ones did.
 
@@ -39,6 +39,7 @@ These are of the simulation, at two and a half times the usual load, from 2 s af
 | Option | What it gave |
 |---|---|
 | Refusing beyond 50 ms | A slow last owner failed queries that would have been answered in 270 ms |
+| Windows of at least 16, as in the table above | Beside a part whose owners were all slow or cut off, other queries were refused in the lines: 41 to 57% failed, where 40 to 47% do now, and 23 to 49% did before |
 | Refusing in small clusters too | The queries that had waited for a restart's copies were refused for a second more |
 | Refusing only beyond 16 nodes | A cluster of 24 stopped refusing when it lost a zone |
 | A refusal narrows the coordinator's window | Beside a slow last owner, 240 to 410 of 800 queries a second were in time, where 430 are now |

@@ -95,10 +95,10 @@ impl Gate {
         }
     }
 
-    /// Takes in how many `nodes` share the cluster's queries. Among many, the few light ones that may always
-    /// wait may as well run. They would take seconds to leave the line, and the nodes that they call can refuse.
+    /// Takes in how many `nodes` share the cluster's queries. Among many, a core's worth of light ones always run.
+    /// So few would take seconds to leave a line, and the nodes that they call know better which to refuse.
     pub fn note_nodes(&mut self, nodes: usize) {
-        let queries = if nodes > FEW_NODES { Lane::Light.fewest_waiting() } else { 0 };
+        let queries = if nodes > FEW_NODES { Lane::Light.resting_per_core() } else { 0 };
         self.lines[Lane::Light as usize].window.keep_open(queries);
     }
 
