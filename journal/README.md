@@ -111,6 +111,7 @@ An entry whose code has been deleted says so under its title.
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [many-indexers](many-indexers.md) | Stragglers, the training and the first level among hundreds of indexers | Current |
 | [one-window-a-store](one-window-a-store.md) | A window on each store, steered by its delay | Current |
+| [holes](holes.md) | Going on from a version that lacks some files | Current |
 | [ten-billion](ten-billion.md) | The plan and the predictions for ten billion rows on 250 machines | Current |
 | [ten-billion-again](ten-billion-again.md) | A second attempt at ten billion rows, and a run on four billion | Current figures |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
@@ -142,7 +143,9 @@ An entry whose code has been deleted says so under its title.
 |---|---|---|
 | [serving](serving.md) | One model for routing, and one plan for residency | Partly replaced by [taking-turns](taking-turns.md) |
 | [one-copy-a-zone](one-copy-a-zone.md) | Three copies, and no cold call while a copy lives | Current |
+| [full-nodes-refuse](full-nodes-refuse.md) | Among many nodes, the one that is called refuses an overload | Current |
 | [slow-hosts](slow-hosts.md) | A node tells of its own waits, and a light query keeps to one zone | Current |
+| [copies-in-spare-time](copies-in-spare-time.md) | One pace for copying and sending, and merges that arrive warm | Current |
 | [taking-turns](taking-turns.md) | Two warm sides, copies in idle time, and the newest query first | Partly replaced by [one-copy-a-zone](one-copy-a-zone.md) |
 | [events-at-the-peak](events-at-the-peak.md) | Faults and an overload at a measured peak, and many nodes at 800 queries a second | Current |
 | [users-rates](users-rates.md) | 800 queries and 200,000 new rows a second on one machine, beside bb048b95 | Current |
@@ -205,6 +208,7 @@ An entry whose code has been deleted says so under its title.
 | [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
 | [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Earlier figures |
 | [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Earlier figures |
+| [a-thousand-nodes](a-thousand-nodes.md) | 252 and 1,008 nodes at 800 queries a second | Current figures |
 | [billion-in-a-fleets-order](billion-in-a-fleets-order.md) | The same load on interleaved rows, with a copy in each zone | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |

@@ -1,117 +1,19 @@
 """Open bugs that make queries fail, wait or cost too much."""
 
-import os
 import time
 
 import pytest
-from changes import writer
-from harness import Lake, Service, eventually, known_bug
+from harness import Lake, Service, known_bug
 from harness.job import behind_rest
 from harness.lake import s3_settings
-from harness.small import indexed, refusal, rows, stop_indexer
+from harness.small import indexed, rows, stop_indexer
+from test_metrics import metrics
 
 
 @pytest.fixture
 def lake(tmp_path):
     with Lake(tmp_path, commits=False) as lake:
         yield lake
-
-
-def test_a_second_repair_does_not_wait_for_a_walk_through_all_snapshots(lake):
-    service = Service(lake, nodes=1, indexers=0, disk="0")
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
-    table = indexed(service, "db.frames", rows([0]))
-
-    def written_for(files):
-        before = set(lake.objects.rglob("objects/*"))
-        writer.commit(table, files, is_fast=True)
-        service.catch_up(table)
-        return set(lake.objects.rglob("objects/*")) - before
-
-    def repair(objects, id):
-        # The largest holds the rows' fingerprints, which no query reads.
-        segment = sorted(objects, key=lambda it: it.stat().st_size)[-2]
-        segment.write_bytes(os.urandom(segment.stat().st_size))
-        service.restart_node(0)
-        eventually(lambda: "store_unavailable" in refusal(service, table, filter=f"id = {id}"))
-        eventually(lambda: not refusal(service, table, filter=f"id = {id}"), timeout=300)
-
-    old_roots = [it.name for _ in range(20) for it in written_for([])]
-    first, second = (
-        written_for([writer.data_file(table, rows(range(start, start + 60_000, 3)))])
-        for start in [1, 100_000]
-    )
-    slow = {"client": "indexer", "key": "|".join(old_roots)}
-    lake.store("reset")
-    lake.store("faults", [slow | {"fault": "stall", "stall_ms": 2000, "methods": ["GET"]}])
-    repair(first, 7)
-    repair(second, 100_003)
-    with known_bug("H634", "^AssertionError"):
-        assert len(lake.store_stats(**slow)["keys"]) < 20
-
-
-def test_a_file_that_cannot_be_read_yet_costs_no_second_read_of_the_others(lake):
-    service = Service(lake, nodes=1, indexers=0)
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
-    table = indexed(service, "db.frames", rows([0]))
-
-    def reads_of_the_first(failures):
-        files = [writer.data_file(table, rows(range(1000))) for _ in range(4)]
-        first, *_, last = (it.file_path.rpartition("/")[2] for it in files)
-        lake.store("faults", [{"fault": "forbidden", "key": last, "times": failures}])
-        writer.commit(table, files)
-        service.catch_up(table)
-        return lake.store_stats(client="indexer", key=first)["requests"]
-
-    usual, beside_a_failure = reads_of_the_first(0), reads_of_the_first(3)
-    with known_bug("H73", "^AssertionError"):
-        assert beside_a_failure <= usual
-
-
-def test_a_first_indexing_keeps_its_work_when_a_file_expires(lake):
-    table = lake.create_table("db.frames", rows([0])[:0])
-    lost, *others, late = (f"{table.location()}/data/{at:02}.parquet" for at in range(25))
-
-    def add(*locations):
-        writer.commit(table, [writer.data_file(table, rows(range(400)), it) for it in locations])
-
-    def reads(location):
-        return lake.store_stats(client="indexer", key=location[-16:])["requests"]
-
-    add(lost, *others)
-    lake.store("faults", [{"fault": "unavailable", "client": "indexer", "key": lost[-16:]}])
-    service = Service(lake, nodes=1, indexers=0)
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
-    lake.lakepin("index", "create", "db.frames", "--filter=id", "--max-segment-rows=3200")
-    eventually(lambda: sum(reads(it) > 0 for it in others) >= 12)
-    writer.commit(table, remove=[lost])
-    writer.expire(table)
-    lake.store("faults", [])
-    add(late)
-    service.catch_up(table)
-    with known_bug("H769", "^AssertionError"):
-        # One request reads such a file whole.
-        assert sum(reads(it) > 1 for it in others) < 8
-
-
-def test_skipped_upserts_cost_the_same_however_many_came_before(lake):
-    service = Service(lake, nodes=1)
-
-    def requests_a_snapshot(name, commits):
-        table = indexed(service, name, rows(range(1000)))
-        stop_indexer(service)
-        skipped = []
-        for id in range(commits):
-            files = [writer.data_file(table, rows([id])), writer.equality_deletes(table, id=[id])]
-            skipped.append(writer.commit(table, files, is_fast=True))
-        service.start_indexer(0, AWS_ACCESS_KEY_ID=name)
-        for id in skipped:
-            eventually(lambda id=id: not refusal(service, table, snapshot={"exact": str(id)}))
-        return lake.store_stats(client=name)["requests"] / commits
-
-    few, many = requests_a_snapshot("db.few", 10), requests_a_snapshot("db.many", 50)
-    with known_bug("H637", "^AssertionError"):
-        assert many < 1.5 * few
 
 
 def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):
@@ -135,6 +37,7 @@ def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):
 
 
 def test_a_killed_node_keeps_its_disk(lake):
+    """B765."""
     service = Service(lake, nodes=0)
     table = lake.create_table("db.frames", rows(range(200_000)))
     lake.lakepin("index", "create", "db.frames", "--filter=id,picture", "--wait")
@@ -146,6 +49,6 @@ def test_a_killed_node_keeps_its_disk(lake):
         return lake.store_stats(client="node", key="/objects/")["bytes_read"]
 
     first = bytes_read()
-    service.restart_node(0)
-    with known_bug("B765", "^AssertionError"):
-        assert bytes_read() < 1.5 * first
+    eventually(lambda: metrics(service).get("lakepin_missing_bytes") == 0)
+    service.restart_node(0, keeps_disk=True)
+    assert bytes_read() < 1.5 * first

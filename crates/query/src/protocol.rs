@@ -20,6 +20,7 @@ use lakepin_segment::filter::bound::KeyRanges;
 use lakepin_segment::filter::{Grouping, KeyList, NamedList, Pick, Predicate, Selected};
 use lakepin_segment::text::{Statistics, TextQuery};
 use lakepin_segment::vector::{Approximate, CellId, Request, ScanRound, Sweep};
+use lakepin_serving::residency::Urgency;
 use lakepin_version::{Root, WantedSnapshot};
 use serde::{Deserialize, Serialize};
 
@@ -55,11 +56,14 @@ pub enum Call {
     Relay { table: Arc<str>, object: ObjectRef, base: Option<ObjectRef> },
     /// What the node has of an object, as a [`Stock`].
     Holds { table: Arc<str>, object: ObjectRef },
-    /// Those of some routed `items` that the node can answer for without the store, as a `Vec<ObjectId>`.
+    /// Those of some routed `items` that the node can answer for without the store, and all others of
+    /// their tables that it can, as a `Vec<ObjectId>`.
     /// The caller's load may call for it as a replica of a table.
     Copies { items: Vec<ObjectId>, replica_of: Option<ObjectId> },
     /// The bytes in a `range` of an object, if the node's disk has them.
-    Chunk { object: ObjectId, range: Range<u64> },
+    Chunk { object: ObjectId, range: Range<u64>, urgency: Urgency },
+    /// The first few of some `pages` of narrow columns as the node's disk has them, as a `Vec<Option<Bytes>>`.
+    Pages { pages: Vec<ObjectId>, urgency: Urgency },
     /// Whether the node can read the table's store.
     ReadsStore { table: Arc<str> },
     /// Whether the node could open the table now, if it did not have it yet.
