@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import Lake, Service, known_bug
+from harness import Lake, Service, eventually, known_bug
 from harness.job import behind_rest
 from harness.lake import s3_settings
 from harness.small import indexed, rows, stop_indexer

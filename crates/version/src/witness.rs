@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::commits::reloaded;
 use crate::error::{Error, Result};
 use crate::index::Index;
+use crate::index::find::instance_of;
 use crate::metadata::lag::{SeenTable, is_older};
 use crate::rules::properties;
 use crate::rules::properties::PROOF;
@@ -193,14 +194,6 @@ fn clone_refusal(doubt: &str) -> Error {
     Error::Invalid(format!(
         "this catalog may be a clone, since {doubt}: if you know that it is none, give --unwitnessed"
     ))
-}
-
-/// A server that only speaks PostgreSQL's protocol may fail the question for good.
-pub(crate) async fn instance_of(catalog: &Catalog, table: &Table) -> Option<Instance> {
-    let found = catalog.instance(&table.name).await;
-    found
-        .inspect_err(|error| tracing::warn!(%error, "cannot identify the catalog's server"))
-        .ok()?
 }
 
 /// Notes the `instance` that `catalog` has shown, for [`require_last_seen`].

@@ -16,7 +16,7 @@ use crate::commands::stamping::{
 use crate::commits::reloaded;
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::{Standing, indexes_of};
+use crate::index::find::{Standing, indexes_of, instance_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::metadata::locations::parent_of;
@@ -24,7 +24,6 @@ use crate::metadata::tags::{kept, last_guard};
 use crate::rules::properties;
 use crate::stored::registry::{Life, Registration};
 use crate::times::{LEASE_LIFE, wall_clock_ms};
-use crate::witness::instance_of;
 
 /// Running indexers and nodes learn of a drop within this time, and use its files until then.
 const DROP_NOTICE: Duration = Duration::from_secs(2);

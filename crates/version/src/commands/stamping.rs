@@ -11,7 +11,7 @@ use crate::commits::{commit_guarded, erase, last_pair, reloaded, retire, retire_
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::consenting::Cleared;
-use crate::index::find::Standing;
+use crate::index::find::{Standing, instance_of};
 use crate::metadata::gaps::leaves_a_gap;
 use crate::metadata::tags::{
     OwnTag, guard_post, guarded_index, has_a_live_guard, is_our_name, last_guard, last_post,
@@ -22,7 +22,7 @@ use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
 use crate::stored::consent::Withheld;
 use crate::stored::registry::{Registration, Registry};
-use crate::witness::{instance_of, note_database};
+use crate::witness::note_database;
 
 /// How often a commit is tried before its caller hears of the failure.
 const MAX_TRIES: u32 = 6;

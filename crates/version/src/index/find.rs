@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, Instance, Table, TableName};
 use tokio::time::Instant;
 
 use crate::error::{Error, Result, Unindexed, unless_closed};
@@ -21,7 +21,6 @@ use crate::storage::state_file::{StateContents, copy_in, file_in};
 use crate::storage::store::IndexStore;
 use crate::stored::registry::{Life, Registration};
 use crate::stored::state::IndexState;
-use crate::witness::instance_of;
 
 const PARALLEL_LOADS: usize = 16;
 
@@ -277,6 +276,14 @@ async fn is_of_a_clone(catalog: &Catalog, table: &Table, index: &Registration) -
         && !notes.databases.is_empty()
         && (instance_of(catalog, table).await)
             .is_some_and(|ours| notes.databases.values().all(|it| *it != ours.database))
+}
+
+/// A server that only speaks PostgreSQL's protocol may fail the question for good.
+pub(crate) async fn instance_of(catalog: &Catalog, table: &Table) -> Option<Instance> {
+    let found = catalog.instance(&table.name).await;
+    found
+        .inspect_err(|error| tracing::warn!(%error, "cannot identify the catalog's server"))
+        .ok()?
 }
 
 /// Whether the names of `table` and of the `other`, which was read later, differ only in their case and

@@ -7,12 +7,13 @@ use tokio::time::Instant;
 
 use crate::error::{Result, contended};
 use crate::index::Index;
+use crate::index::find::instance_of;
 use crate::index::follower::Follower;
 use crate::storage::state_file::{StateContents, copy_in};
 use crate::storage::store::IndexStore;
 use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
-use crate::witness::{instance_of, note_database};
+use crate::witness::note_database;
 
 /// The generation that was last backed up, and when.
 #[derive(Default)]
