@@ -31,7 +31,7 @@ def close_in_store(lake, key):
     lake.store("faults", [{"fault": "forbidden", "key": key}])
 
 
-def test_a_closed_table_hides_no_orphan_and_lets_none_be_removed_unforced(lake):
+def test_a_closed_table_hides_no_orphan(lake):
     """B762."""
     for name in ["db.gone", "db.closed", "db.kept"]:
         lake.create_table(name, rows([1]))
@@ -39,7 +39,7 @@ def test_a_closed_table_hides_no_orphan_and_lets_none_be_removed_unforced(lake):
     lake.catalog.drop_table("db.gone")
     close_in_store(lake, "/closed/")
     listed = lake.lakepin("index", "orphans").stdout
-    assert re.search("db.gone.*--force", listed)
+    assert re.search("db.gone.*cannot be read", listed)
     assert "db.closed" not in listed
     found = " ".join(lake.lakepin("doctor", "db.kept", check=False).stdout.split())
     assert "db.gone" in found

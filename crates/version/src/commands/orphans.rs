@@ -24,6 +24,14 @@ use crate::stored::registry::{Life, Registration};
 
 const PARALLEL_LOOKS: usize = 16;
 
+/// Why the catalog is looked at.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Listing,
+    /// A table whose metadata the store refuses us stops that, since expired keys look the same.
+    Removal,
+}
+
 /// An index that no table of the catalog has.
 #[derive(Debug, Clone)]
 pub struct Orphan {
@@ -75,7 +83,7 @@ pub async fn orphans(catalog: &Catalog, storage: &Storage, parent: &str) -> Resu
     while let Some(more) = found.try_next().await? {
         suspects.extend(more);
     }
-    unused(catalog, suspects).await
+    unused(catalog, suspects, Purpose::Listing).await
 }
 
 /// A failed listing does not say whether it was denied. A read of a file that is not there does.
@@ -95,7 +103,12 @@ pub async fn remove_orphans(
         tokio::time::sleep(watch).await;
     }
     let mut removed = Vec::new();
-    for orphan in unused(catalog, orphans).await? {
+    for orphan in unused(catalog, orphans, Purpose::Removal).await? {
+        if let Some(table) = orphan.table.as_ref().filter(|_| orphan.life == Life::Live)
+            && has_index(catalog, table, orphan.id).await?
+        {
+            continue;
+        }
         if (orphan.is_ours || force) && orphan.remove().await? {
             removed.push(orphan.folder);
         }
@@ -159,10 +172,10 @@ fn replaces(new: &Registration, old: &Registration, table: &Table) -> bool {
 }
 
 /// Those of the `suspects` that no table has. Any table may, since it may have been renamed.
-async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>> {
+async fn unused(catalog: &Catalog, suspects: Vec<Orphan>, purpose: Purpose) -> Result<Vec<Orphan>> {
     let living = suspects.iter().filter(|suspect| suspect.life == Life::Live);
     let uuids = living.map(|suspect| suspect.uuid).collect();
-    let (tables, has_gaps) = tables_with(catalog, uuids).await?;
+    let (tables, has_gaps) = tables_with(catalog, uuids, purpose).await?;
     let mut orphans = Vec::new();
     for mut suspect in suspects {
         let tables: Vec<_> =
@@ -178,13 +191,21 @@ async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>>
 
 /// The tables with one of the `uuids`, and whether there are others that we can never read. It fails if
 /// one cannot be read for now.
-async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Table>, bool)> {
+async fn tables_with(
+    catalog: &Catalog,
+    uuids: HashSet<Uuid>,
+    purpose: Purpose,
+) -> Result<(Vec<Table>, bool)> {
     if uuids.is_empty() {
         return Ok(Default::default());
     }
     let (names, mut gaps) = catalog.list_with_gaps().await?;
-    let loads =
-        stream::iter(names).map(|name| async move { (catalog.load_if_open(&name).await, name) });
+    let loads = stream::iter(names).map(|name| async move {
+        match purpose {
+            Purpose::Listing => (catalog.load_if_open(&name).await, name),
+            Purpose::Removal => (catalog.load(&name).await, name),
+        }
+    });
     let (mut loads, mut tables) = (loads.buffered(PARALLEL_LOOKS), Vec::new());
     while let Some((loaded, name)) = loads.next().await {
         match loaded {

@@ -85,6 +85,8 @@ pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::
             "in use, so it stays"
         } else if orphan.is_due() {
             "dropped: --delete removes it"
+        } else if orphan.is_in_doubt {
+            "unused, unless a table that cannot be read has it"
         } else if orphan.is_ours {
             "unused, unless its table is hidden: --delete --index ID removes it"
         } else {
