@@ -1,13 +1,11 @@
 """Open bugs that make queries fail, wait or cost too much."""
 
 import re
-import time
 
 import pytest
 from harness import Lake, Service, known_bug
 from harness.job import behind_rest
-from harness.lake import s3_settings
-from harness.small import indexed, rows, stop_indexer
+from harness.small import rows
 from pyiceberg.exceptions import ForbiddenError
 from test_metrics import metrics
 
@@ -34,26 +32,6 @@ def test_a_closed_table_under_its_old_name_does_not_stop_a_renamed_one(lake):
         rest.answer = closed
         with known_bug("H760", "not yours"):
             lake.lakepin("index", "bind", "db.archive")
-
-
-def test_a_quiet_node_uses_the_latest_keys_that_it_was_vended(lake):
-    def keys(name, life_s):
-        expiry = str(int(1000 * (time.time() + life_s)))
-        temporary = {"s3.session-token": "t", "s3.session-token-expires-at-ms": expiry}
-        return s3_settings(lake.endpoint, name) | temporary
-
-    with behind_rest(lake, vended=keys("first", 0)) as rest:
-        # Without a disk, it reads a data file only for a query.
-        service = Service(lake, nodes=1, disk="0")
-        table = indexed(service, "db.frames", rows(range(2000), 1000))
-        service.search(table, filter="id = 0", select=["id"])
-        rest.vended = keys("second", 3600)
-        service.search(table, limit=0, select=[], max_staleness_ms=0)
-        stop_indexer(service)
-        rest.is_open = False
-        lake.store("faults", [{"fault": "forbidden", "client": "first"}])
-        with known_bug("H761", "Refused"):
-            service.search(table, filter="id = 1999", select=["picture"], deadline_ms=5000)
 
 
 def test_a_killed_node_keeps_its_disk(lake):

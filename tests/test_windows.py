@@ -6,9 +6,12 @@ from decimal import Decimal
 
 import duckdb
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 from harness.mining import mine
+
+from lakepin.query import as_length
 
 ROWS = 150
 TICKS = range(-40, ROWS - 40)
@@ -115,3 +118,8 @@ def test_w605_computed_times_keep_both_edge_frames_and_gain_none(service, table,
 
 def test_a_double_that_lies_just_outside_is_not_taken_for_a_rounded_float(service, table):
     assert clip(service, table, 2, "uneven", 1) == [1, 2, 3]
+
+
+def test_a_length_keeps_its_nanoseconds():
+    """W923. `reach.rs` has the node's part."""
+    assert as_length(pd.Timedelta(33_333_334, "ns")) == "33333 microseconds 334 ns"

@@ -1,9 +1,11 @@
-# B767: vended keys capture a folder with a longer name
+# B767: vended keys captured a folder with a longer name
 
 **Found by** a model tester, in release 0.6.0.
 
-**How it showed.** Keys that are vended for the folder `t` are also used for `t_index`. Give the index's location another name.
+**How it showed.** Keys that were vended for the folder `t` were also used for an index in `t_index`.
 
-**Cause.** `Grant::covers` compares strings, and not folders. Java's client does the same.
+**Cause.** A grant's prefix was compared as a string, as Java's client does.
 
-It is open. `test_keys_for_a_tables_folder_are_not_used_beside_it` in `tests/test_open_messages.py` is expected to fail.
+**Fix.** A grant is expressly for a location only if its prefix is a folder that holds it. Any other that fits as a string comes after those, and gives way to the process's own credentials for the index. It is not dropped, since the REST specification does not say that a prefix is a folder.
+
+**Test.** `test_keys_for_a_tables_folder_are_not_used_beside_it` in `tests/test_vended_keys.py`.

@@ -166,6 +166,16 @@ def test_every_kind_of_facet_narrows_to_its_count(page, lake, service):
             expect(page.locator(".hit:visible"), column).to_have_count(count)
 
 
+def test_a_facet_narrows_both_halves_of_an_or_without_spaces(page, lake, service):
+    """W924."""
+    rows = pa.table({"ep": [1, 1, 2, 2, 3], "site": list("ababa")})
+    service.index(lake.create_table("robots.tight", rows), "--filter=ep,site")
+    visit(page, service, "robots.tight", filter="ep=1or ep=2", facets="site")
+    expect(page.locator(".hit:visible")).to_have_count(4)
+    page.locator("#facets .value").first.click()
+    expect(page.locator(".hit:visible")).to_have_count(2)
+
+
 def test_clicks_and_copies_stay_on_the_snapshot_on_show(page, lake, service):
     table = lake.create_table("robots.moving", frames(0, 600))
     service.index(table, *FRAME_INDEX)

@@ -253,6 +253,33 @@ def test_another_token_sees_no_rows_that_it_may_not_search(page, service, table)
     expect(hits).to_have_count(0)
 
 
+def test_another_token_sees_no_joined_values_that_it_may_not_search(page, lake, service, table):
+    """B925."""
+    sites = pa.table({"episode_id": range(200), "site": ["secret"] * 200})
+    service.index(lake.create_table("robots.sites", sites), "--filter=episode_id")
+    valid = {"token": "first"}
+
+    def guard(call):
+        asked = call.request
+        if asked.headers.get("authorization") != f"Bearer {valid['token']}":
+            call.fulfill(status=401, json={"error": {"code": "unauthorized", "message": "no"}})
+        elif valid["token"] != "first" and "robots.sites" in f"{asked.url} {asked.post_data}":
+            call.fulfill(status=403, json={"error": {"code": "forbidden", "message": "forbidden"}})
+        else:
+            call.continue_()
+
+    page.add_init_script("sessionStorage['lakepin-token'] ??= 'first'")
+    page.route("**/v1/**", guard)
+    visit(page, service, join="ep=robots.sites:episode_id", joined="ep.site")
+    secrets = page.locator(".hit:visible", has_text="secret")
+    expect(secrets).to_have_count(24)
+    valid["token"] = "stranger"
+    page.get_by_label("Token").fill("stranger")
+    page.keyboard.press("Enter")
+    expect(page.locator("#problem")).to_contain_text("forbidden")
+    expect(secrets).to_have_count(0)
+
+
 def test_a_copy_names_no_tag_that_has_another_index(page, lake, service):
     table = lake.create_table("robots.altered", frames(0, 100))
     service.index(table, "--vector=embedding", "--text=notes", "--filter=frame_id")

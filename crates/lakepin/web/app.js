@@ -105,7 +105,7 @@ function remember(result) {
   return result;
 }
 
-/** A new token may be another user's. The result on show stays only if it may search that table. */
+/** A new token may be another user's. The result on show stays only if it may search all its tables. */
 async function followToken() {
   if (rememberedFor === currentToken()) return;
   rememberedFor = currentToken();
@@ -115,7 +115,8 @@ async function followToken() {
   find("main").hidden = true;
   if (!shown) return;
   try {
-    await search(shown.table.name, { limit: 0, select: [] }, signal);
+    const tables = [shown.table.name, ...shown.sides.map(([name]) => name)];
+    await Promise.all(tables.map((name) => search(name, { limit: 0, select: [] }, signal)));
     remembered.set(entry, shown);
     find("main").hidden = false;
     scrollTo({ top });

@@ -57,5 +57,5 @@ export function onDay(table, column, start) {
 export function allOf(filter, conditions) {
   if (!filter || conditions.length === 0) return filter || conditions.join(" AND ");
   const typed = filter.replace(/;$/, "") + (filter.includes("--") ? "\n" : "");
-  return [/\bor\b/i.test(typed) ? `(${typed})` : typed, ...conditions].join(" AND ");
+  return [/or\b/i.test(typed) ? `(${typed})` : typed, ...conditions].join(" AND ");
 }

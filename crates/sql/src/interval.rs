@@ -62,9 +62,10 @@ pub(crate) fn parse(text: &str) -> Option<DaysAndTime> {
     })
 }
 
-/// The length of an interval that has no months, whose length would vary.
+/// The length of an interval that has no months, whose length would vary. Unlike DuckDB's, it keeps the
+/// nanoseconds of a fraction.
 pub fn length_in_nanos(text: &str) -> Option<i128> {
-    parse(text).filter(|it| it.months == 0).map(|it| it.days * NANOS_PER_DAY + it.nanos)
+    by_arrow(text).filter(|it| it.months == 0).map(|it| it.days * NANOS_PER_DAY + it.nanos)
 }
 
 fn by_arrow(text: &str) -> Option<DaysAndTime> {

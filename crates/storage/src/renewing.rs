@@ -100,6 +100,19 @@ impl<T: Send + Sync + 'static> Renewing<T> {
         }))
     }
 
+    /// Takes a lease that has come unasked, unless that has expired. It gives false once nobody uses the value.
+    pub fn inlet(&self) -> impl Fn(Option<Lease<T>>) -> bool + Send + use<T> {
+        let renewal = Arc::downgrade(&self.0);
+        move |lease| {
+            let Some(renewal) = renewal.upgrade() else { return false };
+            let is_valid = |it: &Lease<T>| it.expires_at.is_none_or(|at| at > SystemTime::now());
+            if let Some(lease) = lease.filter(is_valid) {
+                *renewal.state.lock() = RenewalState::of(lease);
+            }
+            true
+        }
+    }
+
     /// The value, which is the same allocation until it is renewed.
     pub async fn get(&self) -> Result<Arc<T>> {
         let now = Instant::now();

@@ -143,8 +143,9 @@ class Comparison:
         if written != expected:
             raise (OtherHits if written.rows == expected.rows else BadRequest)(
                 f"the repeat's {written.rows} rows are not the export's {expected.rows}: the index "
-                "was rebuilt since, or the file was edited. A fused ranking outlasts a rebuild "
-                "only with `exact`"
+                "was rebuilt since, the file was edited, or an earlier release drew the edges of "
+                "its windows or clips otherwise. A fused ranking outlasts a rebuild only if it was "
+                "first made with `exact`"
             )
         if self._differing:
             raise BadRequest(

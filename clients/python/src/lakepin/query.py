@@ -183,7 +183,9 @@ def request_for(query: Query) -> dict[str, Any]:
 
 def as_length(value: Any) -> Any:
     if isinstance(value, timedelta):
-        return f"{value // timedelta(microseconds=1)} microseconds"
+        # Those of pandas can be finer.
+        nanos = getattr(value, "nanoseconds", 0)
+        return f"{value // timedelta(microseconds=1)} microseconds" + f" {nanos} ns" * bool(nanos)
     return value
 
 

@@ -239,6 +239,7 @@ impl Rest {
         let access = (settings, keys.collect());
         let mut storages = self.storages.lock();
         if let Some((_, storage)) = storages.get(name).filter(|(known, _)| *known == access) {
+            storage.refresh_grants(&grants);
             return Ok(storage.clone());
         }
         let (session, table) = (self.session.clone(), name.clone());

@@ -14,6 +14,7 @@ use lakepin_sql::Context;
 use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
+use super::version_choice::CLOCK_SLACK;
 use super::wide_schema::{JoinedColumns, WideSchema};
 use crate::api::{
     ClipSearch, Combine, ErrorCode, QueryError, Sample, SearchRequest, TextMode, TextSearch,
@@ -450,9 +451,11 @@ pub fn check_values(
 
 /// `fixed_now` is what `now()` stood for on an earlier page.
 pub fn context_of(request: &SearchRequest, fixed_now: Option<DateTime<Utc>>) -> Context {
-    // A node whose clock is behind must not take a follower back in time.
-    let earlier = request.since.as_ref().and_then(|it| it.now).unwrap_or_default();
-    Context::at(fixed_now.or(request.now).unwrap_or_else(|| Utc::now().max(earlier)))
+    // A node whose clock is a little behind must not take a follower back in time. But a time far ahead may
+    // come from a wrong clock, and a follower that kept it would miss rows.
+    let (own, earlier) = (Utc::now(), request.since.as_ref().and_then(|it| it.now));
+    let earlier = earlier.filter(|it| (own..own + CLOCK_SLACK).contains(it));
+    Context::at(fixed_now.or(request.now).or(earlier).unwrap_or(own))
 }
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {

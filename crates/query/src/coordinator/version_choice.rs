@@ -23,7 +23,7 @@ const RESOLVE_EVERY: Duration = Duration::from_millis(500);
 /// A question to the catalog that has been open for this long outdates the answer before it.
 const UNANSWERED_AFTER: Duration = Duration::from_secs(1);
 /// How far a client's or a writer's clock may be ahead of this node's.
-const CLOCK_SLACK: Duration = Duration::from_secs(60);
+pub(super) const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) async fn take_version(

@@ -46,8 +46,8 @@ struct Clients {
 /// What sets one client of a bucket apart from another.
 #[derive(PartialEq, Eq, Hash)]
 struct Use {
-    /// The position in `grants` of the first that covers the location.
-    grant: Option<usize>,
+    /// The position in `grants` of the first that covers the location, and whether it is expressly for that.
+    grant: Option<(usize, bool)>,
     prefers_own_credentials: bool,
     stem: Option<String>,
 }
@@ -107,6 +107,23 @@ impl StoreAccess {
         self.grants.iter().map(|grant| &*grant.prefix)
     }
 
+    /// Takes the temporary credentials of `grants`, which are for the same prefixes.
+    pub fn refresh(&self, grants: &Grants) {
+        for grant in &*self.grants {
+            let vended = grants.iter().find(|(prefix, _)| *prefix == grant.prefix);
+            vended.inspect(|(_, settings)| grant.refresh(settings));
+        }
+    }
+
+    /// The same with those that a `newer` access has, unless it shares them.
+    pub fn refresh_from(&self, newer: &Self) {
+        if !Arc::ptr_eq(&self.grants, &newer.grants) {
+            self.refresh(
+                &newer.grants.iter().map(|it| (it.prefix.clone(), it.settings())).collect(),
+            );
+        }
+    }
+
     /// Temporary vended credentials do not count, since they renew themselves.
     pub fn has_the_settings_of(&self, other: &Self) -> bool {
         (&self.settings, &self.scope) == (&other.settings, &other.scope)
@@ -129,7 +146,13 @@ impl StoreAccess {
         spelled: &str,
         prefers_own_credentials: bool,
     ) -> Result<Arc<dyn ObjectStore>> {
-        let grant = self.grants.iter().position(|grant| grant.covers(spelled));
+        let covering = || self.grants.iter().enumerate().filter(|(_, it)| it.covers(spelled));
+        let express = || covering().filter(|(_, it)| it.is_expressly_for(spelled));
+        let others = || covering().filter(|(_, it)| !it.is_expressly_for(spelled));
+        let grant = express()
+            .next()
+            .map(|it| (it.0, true))
+            .or_else(|| others().next().map(|it| (it.0, false)));
         let prefers_own_credentials = prefers_own_credentials && grant.is_some();
         let key = Use { grant, prefers_own_credentials, stem: stem.map(str::to_owned) };
         let mut clients = self.clients.lock();
@@ -143,8 +166,9 @@ impl StoreAccess {
             bucket,
             stem,
             settings: &self.settings,
-            grants: self.grants.iter().filter(|grant| grant.covers(spelled)).collect(),
-            prefers_own_credentials,
+            grants: (express().map(|it| (it.1, false)))
+                .chain(others().map(|it| (it.1, prefers_own_credentials)))
+                .collect(),
             region: known.and_then(|known| known.region.clone()),
             on_move: self.on_move(bucket.clone()),
             transport: self.transport()?.for_bucket(bucket),

@@ -139,7 +139,9 @@ impl TableStorages {
                 (Some(Arc::new(scope)), assured_until)
             }
         };
-        if !known.has_the_settings_of(&newest) {
+        if known.has_the_settings_of(&newest) {
+            known.refresh_from(&newest);
+        } else {
             if known.scope.is_some() {
                 tracing::info!(table = %name, "the table's storage settings have changed");
             }

@@ -112,6 +112,11 @@ impl Storage {
         self.with_access(self.access.read().with_grants(grants, renew))
     }
 
+    /// Has it and all its clones go on with the temporary credentials that the catalog has just vended.
+    pub fn refresh_grants(&self, grants: &Grants) {
+        self.access.read().refresh(grants);
+    }
+
     /// Whether a catalog has vended credentials for it that hold only in some folders.
     pub fn has_scoped_grants(&self) -> bool {
         self.access.read().prefixes().any(|prefix| !prefix.is_empty())

@@ -241,8 +241,9 @@ impl Digest {
     /// Fails unless the `repeat` has the rows of this export.
     fn check(self, repeat: Self) -> anyhow::Result<()> {
         let cause = format!(
-            "the repeat's {} rows are not the export's {}: the index was rebuilt since, or the file \
-             was edited. A fused ranking outlasts a rebuild only with --exact",
+            "the repeat's {} rows are not the export's {}: the index was rebuilt since, the file \
+             was edited, or an earlier release drew the edges of its windows or clips otherwise. A fused \
+             ranking outlasts a rebuild only if it was first made with --exact",
             repeat.rows, self.rows
         );
         ensure!(self == repeat, exit::usage(cause));

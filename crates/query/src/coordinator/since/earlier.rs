@@ -15,12 +15,18 @@ use crate::mount::View;
 /// A query, as the earlier snapshot gets it.
 pub struct EarlierQuery {
     /// With the `now()` of that time.
-    pub filter: Option<Predicate>,
+    filter: Option<Predicate>,
     /// Whether a row that both snapshots have is the same to it in both, wherever the index holds it.
     pub reads_alike: bool,
     /// Whether that index has the columns by which the examples are picked.
     pub can_pick: bool,
+    /// The filter columns that were null then. Its segments may hold another column under such an id, which a
+    /// restore of the catalog has undone.
+    were_null: Vec<i32>,
 }
+
+/// No segment has this column.
+const ABSENT_FIELD: i32 = i32::MAX;
 
 impl EarlierQuery {
     /// The earlier version must index each column that decides a match, and with the values that it has now,
@@ -58,7 +64,9 @@ impl EarlierQuery {
             filters: key.to_vec(),
         };
         let lacking = needed.without(&alike).fields();
-        if let Some(field) = lacking.into_iter().find(|field| !was_null(*field)) {
+        let held = earlier.columns.fields();
+        let reads_as_null = |field: &i32| was_null(*field) && !held.contains(field);
+        if let Some(field) = lacking.into_iter().find(|field| !reads_as_null(field)) {
             return Err(lacks(&format!("`{}`", schema.name_by_field_id(field).unwrap_or("?"))));
         }
 
@@ -81,9 +89,26 @@ impl EarlierQuery {
         let reads_alike = needed.without(&steady).is_empty()
             && (steady.filters == *all || bound(&steady.filters, context).is_ok());
         let mut picks = query.request.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike));
-        let can_pick =
-            known == *all || picks.all(|it| lakepin_sql::pick(it, schema, &known, context).is_ok());
-        Ok(Self { filter, reads_alike, can_pick })
+        let were_null =
+            known.iter().copied().filter(|it| !alike.filters.contains(it)).collect_vec();
+        let true_ones = known.into_iter().filter(|it| !were_null.contains(it) || reads_as_null(it));
+        let true_ones = true_ones.collect_vec();
+        let can_pick = true_ones == *all
+            || picks.all(|it| lakepin_sql::pick(it, schema, &true_ones, context).is_ok());
+        Ok(Self { filter, reads_alike, can_pick, were_null })
+    }
+
+    /// The filter and a `further` condition, for the earlier version's segments.
+    pub fn filter_with(&self, further: Condition) -> Predicate {
+        let mut filter = self.filter.clone();
+        filter.iter_mut().for_each(|Predicate(condition)| {
+            condition.visit_fields(&mut |field| {
+                if self.were_null.contains(field) {
+                    *field = ABSENT_FIELD * field.signum();
+                }
+            });
+        });
+        Predicate::both(filter, further)
     }
 
     /// Which of the rows that pass the present `filter` did not pass the earlier one. It leaves out the tests

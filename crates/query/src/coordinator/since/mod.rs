@@ -308,7 +308,7 @@ impl Comparison<'_> {
 
     /// The same in the earlier snapshot.
     fn matching_then(&self, further: Condition) -> Matching {
-        let filter = Some(Predicate::both(self.earlier.filter.clone(), further));
+        let filter = Some(self.earlier.filter_with(further));
         Matching { filter, text: self.query.plan.matching.text.clone(), ..Matching::default() }
     }
 

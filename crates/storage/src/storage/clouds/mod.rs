@@ -51,9 +51,8 @@ pub(super) struct BucketSettings<'a> {
     pub stem: Option<&'a str>,
     pub settings: &'a Properties,
     /// The catalog's grants that cover the location, the most specific first.
-    pub grants: Vec<&'a Grant>,
-    /// Whether a grant that names no location gives way to the process's own credentials.
-    pub prefers_own_credentials: bool,
+    /// Each comes with whether it gives way to the process's own credentials.
+    pub grants: Vec<(&'a Grant, bool)>,
     /// The region that S3 has said the bucket is in.
     pub region: Option<String>,
     pub on_move: OnMove,
@@ -92,13 +91,13 @@ impl BucketSettings<'_> {
 
     fn connect_to<C: Cloud>(&self) -> Result<Arc<dyn ObjectStore>> {
         let cloud = C::new(self)?;
-        for grant in &self.grants {
+        for (grant, prefers_own) in &self.grants {
             let bucket = self.bucket.clone();
             let read: fn(&Properties, &Bucket) -> _ = C::vended;
             let Some(vended) = grant.credentials(move |grant| read(grant, &bucket))? else {
                 continue;
             };
-            let credentials: Provider<_> = if self.prefers_own_credentials && !grant.is_scoped() {
+            let credentials: Provider<_> = if *prefers_own {
                 Arc::new(OwnOrVended::new(cloud.own_credentials()?, vended))
             } else {
                 Arc::new(vended)
