@@ -122,4 +122,4 @@ def test_a_double_that_lies_just_outside_is_not_taken_for_a_rounded_float(servic
 
 def test_a_length_keeps_its_nanoseconds():
     """W923. `reach.rs` has the node's part."""
-    assert as_length(pd.Timedelta(33_333_334, "ns")) == "33333 microseconds 334 ns"
+    assert as_length(pd.Timedelta(33_333_334, "ns")) == "33333 microseconds 334 nanoseconds"

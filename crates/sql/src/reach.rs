@@ -79,7 +79,7 @@ mod tests {
             // W923.
             ("0.033333334s", TimestampNs, Some(33_333_334)),
             ("33.3334ms", TimestampNs, Some(33_333_400)),
-            ("33333 microseconds 334 ns", TimestampNs, Some(33_333_334)),
+            ("33333 microseconds 334 nanoseconds", TimestampNs, Some(33_333_334)),
             ("1.5us", TimestampNs, Some(1500)),
             ("0.25 days", Timestamp, Some(21_600_000_000_000)),
             ("1.5 weeks", Timestamp, Some(907_200_000_000_000)),

@@ -185,7 +185,10 @@ def as_length(value: Any) -> Any:
     if isinstance(value, timedelta):
         # Those of pandas can be finer.
         nanos = getattr(value, "nanoseconds", 0)
-        return f"{value // timedelta(microseconds=1)} microseconds" + f" {nanos} ns" * bool(nanos)
+        return (
+            f"{value // timedelta(microseconds=1)} microseconds"
+            + f" {nanos} nanoseconds" * bool(nanos)
+        )
     return value
 
 
