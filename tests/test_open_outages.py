@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import Lake, Service, known_bug
+from harness import Lake, Service, eventually, known_bug
 from harness.job import behind_rest
 from harness.small import rows
 from pyiceberg.exceptions import ForbiddenError

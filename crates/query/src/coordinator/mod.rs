@@ -57,6 +57,7 @@ mod version_choice;
 mod wide_schema;
 mod within;
 mod words;
+mod written;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Checks a request against an index version, and binds its names to fields.
 
-use chrono::{DateTime, Utc};
+use chrono::{DateTime, TimeDelta, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
@@ -14,7 +14,6 @@ use lakepin_sql::Context;
 use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
-use super::version_choice::CLOCK_SLACK;
 use super::wide_schema::{JoinedColumns, WideSchema};
 use crate::api::{
     ClipSearch, Combine, ErrorCode, QueryError, Sample, SearchRequest, TextMode, TextSearch,
@@ -23,6 +22,9 @@ use crate::api::{
 use crate::limits;
 use crate::mount::View;
 use crate::protocol::{Matching, Order, UsableVectors};
+
+/// How far another machine's clock may be ahead of this node's.
+pub const CLOCK_SLACK: TimeDelta = TimeDelta::minutes(1);
 
 type Result<T> = std::result::Result<T, QueryError>;
 

@@ -11,7 +11,7 @@ use lakepin_segment::filter::bound::Condition;
 use super::{Joined, Joins, is_listed};
 use crate::coordinator::keys::{FoundKeys, KeyFinder};
 use crate::coordinator::plan::bad;
-use crate::coordinator::since::in_changed_segments;
+use crate::coordinator::written::in_changed_segments;
 use crate::failure::Result;
 use crate::limits::SUBQUERY_KEYS;
 use crate::mount::View;

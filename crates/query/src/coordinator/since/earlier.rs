@@ -8,7 +8,7 @@ use lakepin_sql::Context;
 
 use super::super::plan::{RankBy, bad};
 use super::super::query::Query;
-use super::written::altered_fields;
+use super::super::written::altered_fields;
 use crate::api::{QueryError, Since};
 use crate::mount::View;
 

@@ -6,7 +6,6 @@
 
 mod earlier;
 mod examples;
-mod written;
 
 use futures::future::try_join_all;
 use itertools::{Itertools, izip};
@@ -18,7 +17,6 @@ use lakepin_sql::{Context, tables_of_subqueries};
 
 use self::earlier::EarlierQuery;
 use self::examples::EarlierExamples;
-use self::written::Changes;
 use super::aim::Aim;
 use super::aside::Aside;
 use super::cursor::PagingProgress;
@@ -28,10 +26,10 @@ use super::plan::{Plan, RankBy, VectorPlan, bad, is_short};
 use super::query::{Query, planned_by};
 use super::sides::{Side, of_since};
 use super::source::Source;
+use super::written::{Changes, Failed, Outcome, among_rows};
 use crate::api::{ErrorCode, QueryError, SearchRequest, Since};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROWS_WITHIN, SUBQUERY_KEYS};
-use crate::mount::View;
 use crate::protocol::{Matching, RowId, SegmentTask, Selecting, SoughtKeys, UsableVectors};
 
 pub const NO_OTHER_TABLE: &str = "the filter reads another table, whose rows at that time are unknown: ask \
@@ -46,14 +44,6 @@ struct Bounds {
     keys: KeyRanges,
     has_null: bool,
 }
-
-/// A failure, by the snapshot whose version has caused it.
-enum Failed {
-    Now(Failure),
-    Then(Failure),
-}
-
-type Outcome<T> = std::result::Result<T, Failed>;
 
 /// How much there is to compare.
 struct Survey {
@@ -121,11 +111,6 @@ pub async fn narrow(
     };
     query.plan.matching.filter = Some(Predicate::both(query.plan.matching.filter.take(), are_new));
     Ok(())
-}
-
-/// Holds at least for the rows that one version has `now` and another lacked `then`, if both can be read.
-pub async fn in_changed_segments(now: &View, then: &View) -> Option<Condition> {
-    Some(among_rows(Changes::between(now, then, false).await.ok()?.by_segments()))
 }
 
 async fn check_ancestry(now: &Source, then: &Source) -> Result<()> {
@@ -334,14 +319,6 @@ impl Comparison<'_> {
         let found = stage(&query).await?;
         finder.traces.lock().push(query.dispatch.finish().0);
         Ok(found)
-    }
-}
-
-fn among_rows(rows: NamedRows) -> Condition {
-    if rows.segments().is_empty() {
-        Condition::Constant(false)
-    } else {
-        Condition::InSegments(rows)
     }
 }
 

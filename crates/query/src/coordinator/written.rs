@@ -11,14 +11,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId, ObjectRef, Reads};
 use lakepin_lake::LiveFile;
-use lakepin_segment::filter::bound::NamedRows;
+use lakepin_segment::filter::bound::{Condition, NamedRows};
 use lakepin_segment::{Mask, RowBits, RowMap, RowSet};
 use lakepin_version::{Root, SegmentEntry};
 use parking_lot::Mutex;
 
-use super::{Failed, Outcome};
 use crate::admission::Use;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::mount::{Files, View};
 use crate::node::Node;
 
@@ -27,6 +26,14 @@ const SEGMENTS_AT_ONCE: usize = 16;
 const ROWS_A_KEY: usize = 8;
 /// To compare these takes about as long as the row maps' reads.
 const KEYS_WHILE_READING: usize = 1 << 16;
+
+/// A failure, by the snapshot whose version has caused it.
+pub enum Failed {
+    Now(Failure),
+    Then(Failure),
+}
+
+pub type Outcome<T> = std::result::Result<T, Failed>;
 
 /// The segments in which two versions differ.
 pub struct Changes<'a> {
@@ -122,6 +129,19 @@ impl<'a> Changes<'a> {
         let written = node.compute(false, || NamedRows::new(tested)).await;
         node.cache.keep_value(key, Arc::new(written.clone()), written.bytes());
         Ok(written)
+    }
+}
+
+/// Holds at least for the rows that one version has `now` and another lacked `then`, if both can be read.
+pub async fn in_changed_segments(now: &View, then: &View) -> Option<Condition> {
+    Some(among_rows(Changes::between(now, then, false).await.ok()?.by_segments()))
+}
+
+pub fn among_rows(rows: NamedRows) -> Condition {
+    if rows.segments().is_empty() {
+        Condition::Constant(false)
+    } else {
+        Condition::InSegments(rows)
     }
 }
 
