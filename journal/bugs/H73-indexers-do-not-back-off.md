@@ -41,6 +41,6 @@ The second run on ten billion rows ended because [one machine among a store's ma
 
 **Cost.** If the store fails for every task of a large first indexing, the planner reports that only once half of them have failed. The log shows each failure at once.
 
-**Tests.** The first two of `tests/test_kept_work.py` fail without the fix, and `a_task_whose_files_all_stall_fails_no_other_and_leaves_it_most_of_the_store` covers the window. The uploads have no test of their own, and the run was not repeated.
+**Tests.** The first two tests of `tests/test_kept_work.py` fail without the fix, and `a_task_whose_files_all_stall_fails_no_other_and_leaves_it_most_of_the_store` covers the window. The uploads have no test of their own, and the run was not repeated.
 
 **What is left.** An upload to a slow key keeps its turn in the shared window, and a build that waits for a slow key keeps its core.
