@@ -371,6 +371,7 @@ def test_one_unfit_file_does_not_cost_a_column_the_index_that_it_has(own_service
 
 
 def test_an_unseen_rollback_to_an_unreadable_column_stops_nothing_else(own_service):
+    """H137."""
     service = own_service(nodes=1)
     table, file = retyped(service, FloatType(), "--filter=frame_id,label")
     with_file = append_label(table, 2, 1.5)
@@ -381,9 +382,82 @@ def test_an_unseen_rollback_to_an_unreadable_column_stops_nothing_else(own_servi
     table.refresh().manage_snapshots().set_current_snapshot(int(with_file)).commit()
     append_label(table, 3, 2.5)
     service.start_indexer(0)
-    with known_bug("H137", "index_behind: .* does not fit the table"):
-        service.catch_up(table)
+    service.catch_up(table)
     assert service.search(table, select=["frame_id"], count=True)["count"] == 4
+
+
+def test_a_mapping_that_finds_an_unreadable_column_again_stops_nothing_else(own_service):
+    """H137."""
+    service = own_service(nodes=1)
+    table, _ = retyped(service, FloatType(), "--filter=frame_id,label")
+    set_mapping(table, ["frame_id"])
+    append_label(table, 2, 1.5)
+    service.catch_up(table)
+    eventually(lambda: outcome(service, table, filter="label = 1.5") == "ok")
+    set_mapping(table, ["frame_id"], [], ["label"])
+    append_label(table, 3, 2.5)
+    service.catch_up(table)
+    assert service.search(table, select=["frame_id"], count=True)["count"] == 4
+
+
+def test_a_move_to_a_branch_with_an_unreadable_column_stops_nothing_else(own_service):
+    """H137."""
+    service = own_service(nodes=1)
+    table, file = retyped(service, FloatType(), "--filter=frame_id,label")
+    table.manage_snapshots().create_branch(int(append_label(table, 2, 1.5)), "old").commit()
+    service.catch_up(table)
+    writer.commit(table, remove={file})
+    eventually(lambda: outcome(service, table, filter="label = 1.5") == "ok")
+    stop(service.indexers[0])
+    table.append(
+        pa.table({"frame_id": [3], "label": [2.5]}, table.schema().as_arrow()), branch="old"
+    )
+    table.manage_snapshots().set_current_snapshot(ref_name="old").commit()
+    service.start_indexer(0)
+    service.catch_up(table)
+    assert service.search(table, select=["frame_id"], count=True)["count"] == 4
+
+
+def test_the_snapshot_that_removes_an_unfit_file_has_its_column(own_service):
+    """B225. One commit brings it and the next."""
+    service = own_service(nodes=1)
+    table, file = retyped(service, FloatType(), "--filter=frame_id,label")
+    append_label(table, 2, 1.5)
+    service.catch_up(table)
+    more = pa.table({"frame_id": [3], "label": [2.5]}, table.schema().as_arrow())
+    with table.refresh().transaction() as change:
+        with change.update_snapshot().overwrite() as rewrite:
+            rewrite.delete_data_file(
+                next(it.file for it in table.scan().plan_files() if it.file.file_path == file)
+            )
+            rewrite.append_data_file(writer.files_of(table, more)[0])
+        change.append(more)
+    service.catch_up(table)
+    removing = {"exact": str(table.current_snapshot().parent_snapshot_id)}
+    request = {"filter": "label > 0", "count": True, "snapshot": removing}
+    eventually(lambda: outcome(service, table, **request) == "ok")
+    assert service.search(table, **request)["count"] == 2
+
+
+def test_a_reading_without_an_unreadable_column_outlasts_the_next_commit(own_service):
+    """B225."""
+    service = own_service(nodes=1)
+    table, _ = retyped(service, FloatType(), "--filter=frame_id,label")
+    append_label(table, 2, 1.5)
+    service.catch_up(table)
+    table.update_schema().rename_column("frame_id", "id").commit()
+    service.catch_up(table)
+    first = service.search(table, select=["id"])
+    again = {"snapshot": {"exact": first["snapshot"]["id"]}, "reading": first["reading"]}
+    rows = pa.table({"id": [3], "label": [2.5]}, table.schema().as_arrow())
+    table.manage_snapshots().create_branch(writer.append(table, rows), "side").commit()
+    service.catch_up(table)
+    # The round that gives the branch its version would also replace the first.
+    table.append(rows, branch="side")
+    eventually(lambda: outcome(service, table, limit=0, snapshot={"ref": "side"}) == "ok")
+    writer.append(table, rows)
+    service.catch_up(table)
+    assert service.search(table, select=["id"], **again)["hits"] == first["hits"]
 
 
 def test_a_head_keeps_its_column_across_an_unseen_change_of_type(own_service):

@@ -29,6 +29,11 @@ impl LeftOut {
         definition.without_heirs(self.misfits.iter().map(|it| it.field).collect())
     }
 
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.misfits.is_empty()
+    }
+
     /// Leaves out the column that `error` is about, unless it is declared. Tells whether that is news.
     pub fn learn_from(&mut self, error: &Error, definition: &Definition) -> bool {
         let Error::Mistyped(misfit) = error else { return false };

@@ -101,7 +101,7 @@ impl Planner {
         let cleaner = Cleaner { site, exchange, deletions };
         // As one value, their copies would overflow a thread's stack.
         tokio::select! {
-            () = Box::pin(HeadFollower { loader, publisher, older, unfinished }.run(handovers)) => {}
+            () = Box::pin(HeadFollower { loader, publisher, older, unfinished, spoiled }.run(handovers)) => {}
             () = serve::give_up_without_scratch(site, exchange, publisher) => {}
             never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
             never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},

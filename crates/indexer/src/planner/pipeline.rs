@@ -215,7 +215,7 @@ impl Pipeline {
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
         let (mut registrar, mut roster) = (Registrar::default(), Arc::<Roster>::default());
         let (mut tidier, mut key_reader) = (Tidier::default(), KeyReader::default());
-        let (mut next_round, mut was_head) = (None, false);
+        let (mut next_round, mut was_head, mut may_fit) = (None, false, false);
         let mut checked = self.loader.site().state().current.and_then(|it| it.snapshot_id);
         let tasks = |version: &PlannedVersion, urgency| {
             self.loader.dispatcher.tasks(
@@ -281,6 +281,14 @@ impl Pipeline {
                 latest.send_replace(version.contents.clone());
                 continue;
             }
+            if checked != version.root.snapshot_id() {
+                checked = version.root.snapshot_id();
+                may_fit = self.left_out.may_fit(&version.contents).await?;
+            }
+            // The backfill gives it a version that has the column.
+            if may_fit && !was_head {
+                continue;
+            }
             key_merger.start(&keys, || tasks(&version, Urgency::Background));
             if version.root.coming != merger.announced
                 || version.root.coming_cells != registrar.announced
@@ -301,11 +309,8 @@ impl Pipeline {
                 self.loader.go_on_from(version.contents.clone());
                 self.loader.dispatcher.segments.keep_only(&version.contents.segments);
             }
-            if was_head && checked != version.root.snapshot_id() {
-                checked = version.root.snapshot_id();
-                if self.left_out.may_fit(&version.contents).await? {
-                    return Ok(());
-                }
+            if may_fit {
+                return Ok(());
             }
             if next_round.is_none() {
                 roster = Arc::new(version.roster(&roster));

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Index, IndexerError, Publisher, Root, Versions};
+use lakepin_pages::Projection;
+use lakepin_version::{Definition, Index, IndexerError, Publisher, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::announcer::SegmentAnnouncer;
 use super::base::{VersionTarget, blaming_expiry};
+use super::damage::SpoiledRoots;
 use super::left_out::LeftOut;
-use super::load::{VersionLoader, sound_header};
+use super::load::{VersionLoader, sound_root};
 use super::pipeline::Pipeline;
 use super::publish::{Older, Releaser};
 use super::unfinished::Unfinished;
@@ -21,6 +23,7 @@ use super::version::Base;
 use super::widener::base_for_head;
 use crate::backoff::Backoff;
 use crate::demand::Urgency;
+use crate::plan::history::{is_cut_off, lineage};
 use crate::site::Site;
 use crate::work::Exchange;
 use crate::{Error, Result};
@@ -48,6 +51,7 @@ pub struct HeadFollower<'a> {
     /// The versions of earlier snapshots, to publish beside its own.
     pub older: mpsc::Receiver<Older>,
     pub unfinished: &'a Unfinished,
+    pub spoiled: &'a SpoiledRoots,
 }
 
 impl HeadFollower<'_> {
@@ -74,7 +78,10 @@ impl HeadFollower<'_> {
                 (backoff, failing_since, expiries) = (Backoff::default(), None, 0);
             }
             let Err(error) = result else {
-                left_out = LeftOut::default();
+                // The last version may lack a column that fits, and the next may be of another snapshot.
+                if !std::mem::take(&mut left_out).is_empty() {
+                    self.spoiled.lock().extend(served().map(|entry| entry.root.id));
+                }
                 continue;
             };
             if let Error::Mistyped(misfit) = &error
@@ -156,15 +163,24 @@ impl HeadFollower<'_> {
     }
 }
 
-/// Whether the head's version has `field`, or else the served one. One new file must not cost a column
-/// the index that it has, which can take hours to build again.
+/// Whether the last version on the head's own line has `field`, and found it by today's names. One new file
+/// must not cost a column the index that it has, which can take hours to build again.
 async fn is_indexed(site: &Site, field: i32) -> Result<bool> {
     let Index { table, mut state, .. } = site.index();
-    let versions = Versions::load_what_is_left(&mut state, &site.store).await?;
-    let own = table.metadata.current_snapshot_id().and_then(|id| versions.entry(id));
-    let Some(entry) = own.or(state.current) else { return Ok(false) };
-    let root = sound_header::<Root>(site, entry.root).await?;
-    Ok(root.is_some_and(|root| root.columns.fields().contains(&field)))
+    let (metadata, versions) =
+        (&table.metadata, Versions::load_what_is_left(&mut state, &site.store).await?);
+    let last = lineage(metadata, metadata.current_snapshot())
+        .find_map(|it| versions.entry(it.snapshot_id()));
+    let Some(entry) = last.or(state.current) else { return Ok(false) };
+    let Some(root) = sound_root(site, entry.root).await? else { return Ok(false) };
+    // An expiry may have cut the line before the served version.
+    let is_on_line = last.is_some() || root.snapshot.is_none_or(|it| is_cut_off(metadata, &it));
+    let read_by = |mapping: &Option<_>| {
+        Projection::new(metadata.current_schema(), &[field], mapping.as_ref())
+    };
+    Ok(is_on_line
+        && root.columns.fields().contains(&field)
+        && read_by(&root.name_mapping)?.has_names_of(&read_by(&table.name_mapping()?)?))
 }
 
 /// Returns when this machine's temporary folder keeps failing.

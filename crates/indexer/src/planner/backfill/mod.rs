@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_version::{Index, VersionEntry, Versions};
+use lakepin_version::{Index, Root, VersionEntry, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -180,7 +180,14 @@ impl<'a> Backfiller<'a> {
                 let root = sound_root(self.site, entry.root).await?;
                 let wanted =
                     definition.as_of(&table.metadata, snapshot).columns_in(&table.metadata, schema);
-                if root.is_some_and(|root| root.lacks_any(schema, &wanted)) {
+                // One that stands for a dropped column may have been left out, since it cannot be read.
+                let is_due = |root: &Root, field| {
+                    let declared = [Some(&definition.columns), root.declared_as_written.as_ref()];
+                    declared.iter().any(|it| it.is_none_or(|it| it.fields().contains(&field)))
+                };
+                if root.is_some_and(|root| {
+                    root.lacks_any(schema, &wanted.only(|it| is_due(&root, it)))
+                }) {
                     self.spoiled_roots.lock().insert(entry.root.id);
                 }
                 self.checked.insert(entry.root.id);

@@ -195,8 +195,7 @@ impl<'a> Round<'a> {
             vec![build(wide, at_hand).await?]
         };
         let base = build(served, at_hand).await?;
-        // `note_narrowed` does not know what is left out, and would have it built again and again.
-        let wanted = definition.without_heirs(Vec::new()).columns_in(&table.metadata, schema);
+        let wanted = definition.columns_in(&table.metadata, schema);
         if base.version.root.lacks_any(schema, &wanted) {
             return build(as_written, vec![base]).await;
         }
