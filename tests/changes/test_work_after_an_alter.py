@@ -8,7 +8,6 @@ import pytest
 from changes import writer
 from changes.checks import outcome
 from harness import eventually
-from harness.known_bugs import known_bug
 
 # A commit of more rows than this goes on from a branch's version.
 LARGE = 260_000
@@ -60,12 +59,41 @@ def test_a_branch_is_not_built_again_after_a_column_was_added(own_lake, service,
     own_lake.lakepin("verify", name)
 
 
-def test_a_compaction_builds_nothing_after_a_column_was_removed(own_lake, service, name):
-    table = own_lake.create_table(name, rows(1000))
-    service.index(table, "--filter=id,model")
-    own_lake.lakepin("index", "alter", name, "--remove=model", "--wait")
-    before = rows_built(service)
-    writer.compact(table)
+def check_sites(service, table):
     service.catch_up(table)
-    with known_bug("B126", "^AssertionError: assert"):
-        assert rows_built(service) == before
+    live = writer.live_rows(table)
+    expected = [
+        id
+        for id, site in zip(*live.select(["id", "site"]).to_pydict().values(), strict=True)
+        if site == 3
+    ]
+    hits = service.search(table, filter="site = 3", select=["id"], limit=1000)["hits"]
+    assert sorted(hit["row"]["id"] for hit in hits) == sorted(expected)
+    service.lake.lakepin("verify", ".".join(table.name()))
+
+
+def test_a_compaction_builds_nothing_after_columns_were_removed(own_lake, service, name):
+    """B126. Its segments have two of those, one and none."""
+    table = own_lake.create_table(name, rows(1000))
+    service.index(table, "--filter=id,site,model")
+    for column in ["model", "id"]:
+        own_lake.lakepin("index", "alter", name, f"--remove={column}", "--wait")
+        writer.append(table, rows(1100)[1000:])
+        service.catch_up(table)
+    before = rows_built(service)
+    for _ in range(2):
+        writer.compact(table)
+        check_sites(service, table)
+    assert rows_built(service) == before
+
+
+def test_a_rewrite_after_a_removal_builds_the_rows_that_have_changed(own_lake, service, name):
+    table = own_lake.create_table(name, rows(1000))
+    service.index(table, "--filter=id,site,model")
+    own_lake.lakepin("index", "alter", name, "--remove=model", "--wait")
+    before, sites = rows_built(service), np.arange(1000) % 5
+    sites[:100] += 1
+    changed = rows(1000).set_column(1, "site", [sites])[:950]
+    writer.commit(table, writer.files_of(table, changed), writer.locations(table))
+    check_sites(service, table)
+    assert rows_built(service) == before + 100

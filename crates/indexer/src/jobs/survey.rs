@@ -22,7 +22,7 @@ pub struct Surveyed {
     pub fingerprints: ObjectRef,
 }
 
-/// Maps the pages of the files of `pieces`, and takes the fingerprints of their live rows.
+/// Takes the fingerprints of the live rows of `pieces`, and maps the pages of those that ask for it.
 ///
 /// The rows that have moved into a hole must be indexed again, so it leaves none for a file that may yet be read.
 pub async fn run(context: &Context<'_>, pieces: Vec<FilePiece>) -> Result<(Vec<Surveyed>, Holes)> {
@@ -36,17 +36,15 @@ pub async fn run(context: &Context<'_>, pieces: Vec<FilePiece>) -> Result<(Vec<S
         }
         if let Some((live, map)) = pass.end_piece(context, &mut packer).await? {
             let fingerprints = context.put(fingerprint::write(&fingerprints)).await?;
-            read.push((
-                &pieces[piece],
-                live,
-                fingerprints,
-                map.expect("a whole piece maps its pages"),
-            ));
+            read.push((&pieces[piece], live, fingerprints, map));
         }
     }
     let (holes, maps) = (pass.finish()?, packer.finish(context).await?);
     let surveyed = read.into_iter().map(|(piece, live, fingerprints, map)| Surveyed {
-        entry: FileEntry::new(&piece.file, maps[&map]),
+        entry: FileEntry::new(
+            &piece.file,
+            map.map(|id| maps[&id]).or(piece.page_map).expect("it has a map or makes one"),
+        ),
         live,
         fingerprints,
     });

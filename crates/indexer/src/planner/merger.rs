@@ -151,6 +151,10 @@ impl Merger {
             plan.tasks.settle_dimensions(&mut next, [(merged.segment.id, vectors)].into()).await?;
         }
         if next.live_rows() != contents.live_rows() {
+            // Its fingerprints lack those columns, so it cannot follow rows that have moved.
+            if !plan.tasks.removed_columns(&inputs).await?.is_empty() {
+                return Ok(None);
+            }
             return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
         }
         next.check_coverage()?;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
-use lakepin_segment::{RowFinder, RowMap};
+use lakepin_segment::{RowFinder, RowMap, Segment};
 use lakepin_version::{SegmentEntry, SegmentVectors};
 use parking_lot::Mutex;
 
@@ -22,6 +23,8 @@ pub struct SegmentReader {
     row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
     /// The vectors, by column, of the few segments whose headers had to be read.
     vectors: Mutex<HashMap<ObjectId, BTreeMap<i32, SegmentVectors>>>,
+    /// The fields that some segments were built with.
+    fields: Mutex<HashMap<ObjectId, Vec<i32>>>,
     /// By segment and field, the last count that took a read.
     live_vectors: Mutex<HashMap<(ObjectId, i32), LiveVectors>>,
 }
@@ -35,8 +38,8 @@ struct LiveVectors {
 impl SegmentReader {
     /// One that has read nothing.
     pub fn new(site: Arc<Site>) -> Self {
-        let (row_finders, vectors, live_vectors) = Default::default();
-        Self { site, row_finders, vectors, live_vectors }
+        let (row_finders, vectors, fields, live_vectors) = Default::default();
+        Self { site, row_finders, vectors, fields, live_vectors }
     }
 
     /// The way from addresses to the rows of a `row_map`.
@@ -55,10 +58,24 @@ impl SegmentReader {
         Ok(finder)
     }
 
-    /// Forgets the row maps of all but these `segments`.
+    /// Forgets the row maps and the fields of all but these `segments`.
     pub fn keep_only(&self, segments: &[SegmentEntry]) {
         let kept: HashSet<ObjectId> = segments.iter().map(|entry| entry.row_map.id).collect();
         self.row_finders.lock().retain(|row_map, _| kept.contains(row_map));
+        let kept: HashSet<ObjectId> = segments.iter().map(|entry| entry.segment.id).collect();
+        self.fields.lock().retain(|segment, _| kept.contains(segment));
+    }
+
+    /// The fields that a segment was built with, ascending.
+    pub async fn fields_of(&self, entry: &SegmentEntry) -> Result<Vec<i32>> {
+        let object = entry.segment;
+        if let Some(known) = self.fields.lock().get(&object.id) {
+            return Ok(known.clone());
+        }
+        let segment = self.site.read(object, |reads| Segment::open(reads, object)).await?;
+        let fields = segment.fields().sorted().dedup().collect_vec();
+        self.fields.lock().insert(object.id, fields.clone());
+        Ok(fields)
     }
 
     /// The vectors of a segment by column, read from its header.

@@ -252,7 +252,7 @@ impl Tasks {
     }
 
     /// Whether a sample of the rows of `pieces` has any that `base` holds in the `gone` files. It
-    /// says yes if `base` is too old to tell.
+    /// says yes if `base` is too old to tell, or has fingerprints of other columns.
     pub async fn recognises_any(
         &self,
         pieces: &[FilePiece],
@@ -271,6 +271,9 @@ impl Tasks {
         let sample: Vec<_> = self.run(Job::Sample(sampled.collect())).await?;
         let donors = base.holders(records.values());
         let donors = donors.into_iter().map(|(entry, _)| entry).collect_vec();
+        if !self.removed_columns(&donors).await?.is_empty() {
+            return Ok(true);
+        }
         let job = |donors| {
             Job::Recognise(Recognise { donors, gone: gone.clone(), sample: sample.clone() })
         };
