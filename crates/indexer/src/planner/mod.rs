@@ -23,6 +23,7 @@ mod damage;
 mod derive;
 mod dimensions;
 mod dispatcher;
+mod draft;
 mod first;
 mod keys;
 mod left_out;
@@ -33,6 +34,7 @@ mod merger;
 mod pipeline;
 mod publish;
 mod registrar;
+mod removed_columns;
 mod restore;
 mod reuse;
 mod segment_reader;
@@ -101,7 +103,7 @@ impl Planner {
         let cleaner = Cleaner { site, exchange, deletions };
         // As one value, their copies would overflow a thread's stack.
         tokio::select! {
-            () = Box::pin(HeadFollower { loader, publisher, older, unfinished }.run(handovers)) => {}
+            () = Box::pin(HeadFollower { loader, publisher, older, unfinished, spoiled }.run(handovers)) => {}
             () = serve::give_up_without_scratch(site, exchange, publisher) => {}
             never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
             never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},

@@ -1,6 +1,6 @@
 //! Checks a request against an index version, and binds its names to fields.
 
-use chrono::{DateTime, Utc};
+use chrono::{DateTime, TimeDelta, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
@@ -22,6 +22,9 @@ use crate::api::{
 use crate::limits;
 use crate::mount::View;
 use crate::protocol::{Matching, Order, UsableVectors};
+
+/// How far another machine's clock may be ahead of this node's.
+pub const CLOCK_SLACK: TimeDelta = TimeDelta::minutes(1);
 
 type Result<T> = std::result::Result<T, QueryError>;
 
@@ -450,9 +453,11 @@ pub fn check_values(
 
 /// `fixed_now` is what `now()` stood for on an earlier page.
 pub fn context_of(request: &SearchRequest, fixed_now: Option<DateTime<Utc>>) -> Context {
-    // A node whose clock is behind must not take a follower back in time.
-    let earlier = request.since.as_ref().and_then(|it| it.now).unwrap_or_default();
-    Context::at(fixed_now.or(request.now).unwrap_or_else(|| Utc::now().max(earlier)))
+    // A node whose clock is a little behind must not take a follower back in time. But a time far ahead may
+    // come from a wrong clock, and a follower that kept it would miss rows.
+    let (own, earlier) = (Utc::now(), request.since.as_ref().and_then(|it| it.now));
+    let earlier = earlier.filter(|it| (own..own + CLOCK_SLACK).contains(it));
+    Context::at(fixed_now.or(request.now).or(earlier).unwrap_or(own))
 }
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {
