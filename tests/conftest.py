@@ -46,9 +46,9 @@ def module_folder(request, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def lake(module_folder):
-    """A store and a catalog for one module."""
-    with Lake(module_folder) as lake:
+def lake(request, module_folder):
+    """A store and a catalog for one module. If that `CONSENTS`, its indexes may make commits."""
+    with Lake(module_folder, commits=getattr(request.module, "CONSENTS", False)) as lake:
         yield lake
 
 

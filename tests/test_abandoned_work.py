@@ -11,6 +11,8 @@ import pytest
 import requests
 from harness import LAKEPIN, Service, eventually
 
+CONSENTS = True
+
 
 def cpu_ticks(process):
     fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()

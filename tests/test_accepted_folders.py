@@ -14,6 +14,7 @@ from harness.archives import TABLE
 from harness.service import name_of
 from pyiceberg.table.update import SetLocationUpdate
 
+CONSENTS = True
 REMEDY = "lakepin index folders TABLE --add FOLDER"
 
 
@@ -154,7 +155,7 @@ def test_a_move_keeps_the_old_files_served_and_doctor_names_the_remedy(lake, ser
 
 
 def test_the_tables_own_record_accepts_no_folder(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table, folder = lake.create_table("robots.frames", rows(1, 2)), "s3://lake/private/frames"
         lake.lakepin("index", "create", "robots.frames", "--filter=id", "--commits")
         form, record = json.loads(table.refresh().properties["lakepin.record"])
@@ -169,7 +170,7 @@ def test_the_tables_own_record_accepts_no_folder(tmp_path):
 
 
 def test_an_upgrade_accepts_the_folder_that_the_table_has(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore_at_own_address(lake, ARCHIVE)
         home, service = table.location(), Service(lake, nodes=1)
         table.append(table.scan().to_arrow()[:1])

@@ -15,6 +15,7 @@ from playwright.sync_api import expect, sync_playwright
 
 import lakepin
 
+CONSENTS = True
 POLICY = """
 [[allow]]
 groups = ["robotics"]
@@ -267,7 +268,7 @@ def refuses_every_route(service, token, table):
 def test_no_folder_or_earlier_index_shows_another_teams_rows(tmp_path, settings, token, folder):
     policy = tmp_path / "policy.toml"
     policy.write_text(POLICY.replace("people.reviews", "people.*"))
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         theirs = lake.create_table("people.pay", frames(0, 300), location="s3://lake/people/pay")
         if folder:
             ours = lake.create_table("robots.t", frames(0, 0), location=f"s3://lake/{folder}")
@@ -317,7 +318,7 @@ def test_no_change_of_the_policy_opens_a_copy_of_another_teams_table(tmp_path, s
         yield b"}"
 
     let_search_the_copy("hr")
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         theirs = lake.create_table("people.pay", frames(0, 10))
         lake.catalog.create_namespace("copy")
         copy = lake.catalog.register_table("copy.pay", theirs.metadata_location)
@@ -484,7 +485,7 @@ def test_a_refused_subquery_is_logged_with_its_table(service, token):
 def test_a_running_batch_loses_a_right_that_the_policy_withdraws(tmp_path, settings, token):
     (policy := tmp_path / "policy.toml").write_text(POLICY)
     settings = settings | {"LAKEPIN_ACCESS_POLICY": str(policy), "LAKEPIN_TOKEN": "hush"}
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = Service(lake, nodes=1, **settings)
         service.http.headers["Authorization"] = "Bearer hush"
         for name in ("robots.frames", "people.reviews"):

@@ -19,6 +19,7 @@ from pyiceberg.types import DoubleType
 
 import lakepin
 
+CONSENTS = True
 COARSE = [
     *["few", "flag", "run", "small % 3", "len(tags)", "readings['b']", "floor(id / 9000)"],
     *["date_trunc('month', moment)", "date_trunc('year', day)", "floor(price / 77.7)"],

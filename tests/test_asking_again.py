@@ -11,6 +11,8 @@ from harness import eventually, kept_tag
 
 import lakepin
 
+CONSENTS = True
+
 
 def indexed(lake, service, name):
     table = lake.create_table(name, pa.table({"id": [1, 2], "grasp": ["slip", "firm"]}))

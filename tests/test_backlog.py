@@ -10,6 +10,8 @@ from changes.checks import index_status
 from harness import Service, eventually
 from test_metrics import metrics
 
+CONSENTS = True
+
 # Each commit is too large to share a task with the other.
 ROWS = 150_000
 VALUE_BYTES = 1000

@@ -31,7 +31,7 @@ def are_ready(service):
 def test_nodes_that_start_together_need_few_connections(tmp_path):
     with (
         postgres() as uri,
-        Lake(tmp_path, catalog_uri=uri) as lake,
+        Lake(tmp_path, catalog_uri=uri, commits=True) as lake,
         closing(psycopg2.connect(uri.replace("+psycopg2", ""))) as database,
     ):
         table, counts, is_over = indexed_table(lake), [], threading.Event()
@@ -71,7 +71,7 @@ class Stalling(RestCatalog):
 
 def test_few_nodes_turn_to_a_catalog_that_stalls(tmp_path):
     """H59."""
-    with Lake(tmp_path) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
+    with Lake(tmp_path, commits=True) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
         lake.environment["LAKEPIN_CATALOG"] = uri
         table = indexed_table(lake)
         service = Service(lake, nodes=NODES, **SMALL)
@@ -95,7 +95,7 @@ def test_few_nodes_turn_to_a_catalog_that_stalls(tmp_path):
 
 def test_all_nodes_check_each_version_at_a_bounded_rate(tmp_path):
     """W219."""
-    with Lake(tmp_path) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
+    with Lake(tmp_path, commits=True) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
         lake.environment["LAKEPIN_CATALOG"] = uri
         table = indexed_table(lake)
         service = Service(lake, nodes=NODES, **SMALL)
@@ -117,7 +117,7 @@ def test_all_nodes_check_each_version_at_a_bounded_rate(tmp_path):
 
 def test_nodes_whose_catalog_hangs_hold_up_no_other(tmp_path):
     """W219."""
-    with Lake(tmp_path) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
+    with Lake(tmp_path, commits=True) as lake, (rest := Stalling(lake.catalog)).serving() as uri:
         table, hung = indexed_table(lake), range(2, NODES)
         service = Service(lake, nodes=NODES, **SMALL)
         for node in hung:

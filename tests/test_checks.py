@@ -34,7 +34,7 @@ def doctor(lake, name, *flags):
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

@@ -92,7 +92,7 @@ def test_glue_that_throttles_and_has_a_broken_database(tmp_path, aws):
 @pytest.fixture
 def metastore(tmp_path):
     """A lake, and the stand-in through which lakepin sees those of its tables that are added."""
-    with Lake(tmp_path) as lake, (metastore := Metastore()).serving() as uri:
+    with Lake(tmp_path, commits=True) as lake, (metastore := Metastore()).serving() as uri:
         lake.environment["LAKEPIN_CATALOG"] = uri
         yield lake, metastore
 
@@ -119,7 +119,9 @@ def test_hive_keeps_no_lock_whose_reply_was_lost_and_gets_none_that_a_table_waiv
 
 
 def test_a_store_that_wants_etags_without_quotes_or_matches_none(tmp_path, aws):
-    with Lake(tmp_path, endpoint=aws, variables={"AWS_ACCESS_KEY_ID": "matchless"}) as lake:
+    with Lake(
+        tmp_path, endpoint=aws, variables={"AWS_ACCESS_KEY_ID": "matchless"}, commits=True
+    ) as lake:
         table = lake.create_table("robots.frames", frames(0, 500))
         done = lake.lakepin("doctor", "robots.frames", "--json", check=False)
         assert done.returncode == 7 and "no version can be published" in done.stdout
@@ -147,7 +149,10 @@ def test_hive(tmp_path, version):
 
 def test_rest_with_sigv4_and_a_token(tmp_path):
     properties = "rest.sigv4-enabled=true,rest.signing-name=glue"
-    with Lake(tmp_path) as lake, behind_rest(lake, signed_for="glue", tokens=["hush"]):
+    with (
+        Lake(tmp_path, commits=True) as lake,
+        behind_rest(lake, signed_for="glue", tokens=["hush"]),
+    ):
         lake.environment["LAKEPIN_CATALOG_TOKEN"] = "hush"
         lake.create_table("a b+c.d/é", frames(0, 0))
         assert "not signed" in lake.lakepin("index", "status", check=False).stderr
@@ -183,7 +188,7 @@ def test_azure_with_only_a_signature_that_the_catalog_vends(tmp_path):
 def test_a_table_with_odd_names(tmp_path, aws):
     """Its keys hold `//`, its name has a dot, and its manifests are packed with bzip2."""
     settings = {"py-io-impl": "harness.clouds.LiteralKeys"}
-    with Lake(tmp_path, endpoint=aws, settings=settings) as lake:
+    with Lake(tmp_path, endpoint=aws, settings=settings, commits=True) as lake:
         name, location = ("robots", "frames.v2"), "s3://lake/robots.db//frames"
         lake.catalog.create_namespace("robots")
         rows, packed = frames(0, 1000), {"write.avro.compression-codec": "bzip2"}
@@ -200,6 +205,6 @@ def test_google_cloud_storage(tmp_path, aws):
     settings = {"py-io-impl": "harness.clouds.GoogleThroughS3"}
     variables = google_variables(aws) | {"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""}
     options = {"warehouse": "gs://lake/google", "settings": settings, "variables": variables}
-    with Lake(tmp_path, endpoint=aws, **options) as lake:
+    with Lake(tmp_path, endpoint=aws, commits=True, **options) as lake:
         go_on_writing(*start_the_job(lake))
         lake.lakepin("index", "drop", "robots.frames", "--purge")

@@ -15,7 +15,7 @@ SLOW_READS = {"client": "slow", "key": "parquet$"}
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

@@ -12,6 +12,7 @@ from harness.lake import SECRET_KEY, s3_settings
 from harness.processes import in_background
 from harness.sigv4 import check_signature
 
+CONSENTS = True
 ROLE = "arn:aws:iam::123456789012:role/search"
 
 
@@ -139,6 +140,6 @@ def test_keys_vended_for_no_folder_leave_the_index_to_an_instance_profile(
 
 def test_no_parameter_of_a_catalogs_uri_is_logged(tmp_path):
     uri = f"postgres://me@127.0.0.1:{free_ports()}/lake?sslpassword=hush"
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         done = lake.lakepin("index", "status", f"--catalog={uri}", "--log=debug", check=False)
     assert done.returncode == 5 and "hush" not in done.stdout + done.stderr

@@ -11,7 +11,7 @@ NAME = "robots.frames"
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         lake.objects.with_name("old").mkdir()
         yield lake
 

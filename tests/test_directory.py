@@ -8,6 +8,7 @@ import pytest
 from harness import FRAME_INDEX, Oracle, Refused, Service, eventually, frames
 from harness.queries import FILTERS, TEXTS
 
+CONSENTS = True
 ROWS, SEGMENT_ROWS = 12_000, 60
 INDEX = [*FRAME_INDEX[:-1], FRAME_INDEX[-1] + ",key", f"--max-segment-rows={SEGMENT_ROWS}"]
 ORDERS = ["captured_at DESC", "captured_at", "force DESC", "model", "reviewed DESC", "key"]

@@ -12,6 +12,7 @@ from harness import Service, vectors
 from harness.encoders import StandIn
 from web.steps import PIXEL
 
+CONSENTS = True
 ROWS, THEN = 600, datetime(2025, 1, 1, tzinfo=UTC)
 LIKE = {"vector.like": ["id = 1", "id = 2"]}
 WORDS = {"text.query": "cup -lid"}

@@ -17,6 +17,8 @@ from test_since import head_of, since
 
 import lakepin
 
+CONSENTS = True
+
 
 def rows_of(ids, at=datetime(2020, 1, 1, tzinfo=UTC)):
     times = pa.array([at] * len(ids), pa.timestamp("us", "UTC"))

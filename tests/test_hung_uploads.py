@@ -11,7 +11,7 @@ TAKEOVER_SECONDS = 20
 @pytest.fixture
 def indexed(tmp_path):
     """The planner has the key `first`, and a second indexer is at hand."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table("robots.frames", frames(0, 100))
         service = Service(lake, nodes=1, indexers=0)
         service.start_indexer(0, AWS_ACCESS_KEY_ID="first")

@@ -4,6 +4,7 @@ import time
 
 import pyarrow as pa
 
+CONSENTS = True
 NO_COMMITS = {"write.metadata.delete-after-commit.enabled": "true"}
 
 

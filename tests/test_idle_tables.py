@@ -19,7 +19,7 @@ NO_COMMITS = {"write.metadata.delete-after-commit.enabled": "true"}
 def test_idle_tables_cost_little_and_wake(tmp_path):
     with (
         postgres() as uri,
-        Lake(tmp_path, catalog_uri=uri) as lake,
+        Lake(tmp_path, catalog_uri=uri, commits=True) as lake,
         closing(psycopg2.connect(uri.replace("+psycopg2", ""))) as database,
     ):
         database.autocommit, cursor = True, database.cursor()

@@ -85,7 +85,9 @@ WRITERS = {
 @pytest.fixture(scope="module")
 def lake(module_folder):
     """The files are local and the tables are on S3, which the operator must allow."""
-    with Lake(module_folder, variables={"LAKEPIN_ALLOW_LOCATION": str(module_folder)}) as lake:
+    with Lake(
+        module_folder, variables={"LAKEPIN_ALLOW_LOCATION": str(module_folder)}, commits=True
+    ) as lake:
         yield lake
 
 

@@ -18,6 +18,7 @@ from test_subqueries import fetched_bytes
 
 import lakepin
 
+CONSENTS = True
 JOINS = {
     "ep": {"table": "joined.episodes", "on": ["episode"]},
     "cell": {"table": "joined.cells", "on": ["few", "site"]},
@@ -296,7 +297,7 @@ def test_the_texts_of_as_many_joined_keys_as_the_limit_allows_can_be_counted(tmp
         f"s3://videos/robots/chunk-000/observation.images.top/episode_{it}.mp4" for it in keys
     ]
     episodes, rows = pa.table({"episode": keys, "video": videos}), pa.table({"episode": range(10)})
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service, request = (
             Service(lake, nodes=1),
             {"aggregates": {"it": "count(DISTINCT ep.video)"}},

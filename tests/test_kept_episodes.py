@@ -5,6 +5,7 @@ from changes import writer
 from harness import Service, frames, kept_tag
 from harness.mining import mine
 
+CONSENTS = True
 CLIPS = {"by": ["episode_id"], "order": "frame_id"}
 SAMPLE = {"sample": {"seed": 7, "key": ["frame_id"]}}
 INDEX = ["--vector=embedding", "--filter=frame_id,episode_id,model,force,found"]

@@ -18,7 +18,7 @@ def ids(first, end):
 
 @pytest.fixture
 def service(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield Service(lake, nodes=1)
 
 
@@ -179,7 +179,7 @@ def test_large_mines_wait_for_each_other(service):
 
 
 def test_a_large_mine_starts_beside_a_stream_of_smaller_ones(tmp_path):
-    with Lake(tmp_path) as lake, ThreadPoolExecutor(17) as pool:
+    with Lake(tmp_path, commits=True) as lake, ThreadPoolExecutor(17) as pool:
         service, ended, large = Service(lake, nodes=1, memory="0", disk="0"), [], []
         values = np.random.default_rng(0).normal(size=(20_000, 64)).astype(np.float32)
         table = lake.create_table("db.t", ids(0, 20_000).append_column("v", [list(values)]))
@@ -229,7 +229,7 @@ def test_long_texts_that_can_never_fit_say_so(service):
 
 
 def test_every_node_proves_a_bound_with_no_staleness(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service, table = Service(lake, nodes=5), lake.create_table("db.t", ids(0, 10))
         service.index(table, "--filter=id")
         strict = {

@@ -13,6 +13,7 @@ from changes.scan import live_rows
 from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
 from harness.queries import check_queries, queries
 
+CONSENTS = True
 ROUNDS = 5
 
 

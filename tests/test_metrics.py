@@ -2,6 +2,7 @@
 
 from harness import FRAME_INDEX, Service, eventually, frames
 
+CONSENTS = True
 TABLE = '{table="robots.frames"}'
 
 

@@ -18,6 +18,7 @@ from harness import FRAME_INDEX, LAKEPIN, Service, eventually, frames, free_port
 from harness.processes import REPOSITORY
 from test_node_caches import Limited
 
+CONSENTS = True
 pytestmark = pytest.mark.own_cores(4)
 
 MONITORING = REPOSITORY / "deploy" / "monitoring"

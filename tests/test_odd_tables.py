@@ -13,6 +13,7 @@ from harness import Refused, eventually, kept_tag, known_bug
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, StringType
 
+CONSENTS = True
 NO_METRICS = {"write.metadata.metrics.default": "none"}
 
 

@@ -8,6 +8,7 @@ import pytest
 import requests
 from harness import FRAME_INDEX, Service, eventually, frames
 
+CONSENTS = True
 SECRET = "frame_id < 987654"
 
 

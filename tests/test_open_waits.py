@@ -20,7 +20,7 @@ ENDLESS = " OR ".join(f"log LIKE '%{'x_' * 490}y{it}%'" for it in range(200))
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import LAKEPIN
 
+CONSENTS = True
 TABLE = "Acme.eu.My Products"
 PRICE = "price, net"
 NAMES = ["=1+1", "@home", "007", "", None]

@@ -11,23 +11,23 @@ CREDENTIAL = "robot:hush-secret"
 
 
 def test_minio(tmp_path):
-    with minio() as endpoint, Lake(tmp_path, endpoint=endpoint) as lake:
+    with minio() as endpoint, Lake(tmp_path, endpoint=endpoint, commits=True) as lake:
         go_on_writing(*start_the_job(lake))
 
 
 def test_local_files(tmp_path):
-    with Lake(tmp_path, warehouse=f"file://{tmp_path}/tables") as lake:
+    with Lake(tmp_path, warehouse=f"file://{tmp_path}/tables", commits=True) as lake:
         go_on_writing(*start_the_job(lake))
         assert not any(path.is_file() for path in lake.objects.rglob("*.parquet"))
 
 
 def test_postgres(tmp_path):
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri, commits=True) as lake:
         go_on_writing(*start_the_job(lake))
 
 
 def test_rest_with_a_bearer_token(tmp_path):
-    with Lake(tmp_path) as lake, behind_rest(lake, tokens=["hush-token"]):
+    with Lake(tmp_path, commits=True) as lake, behind_rest(lake, tokens=["hush-token"]):
         uri = lake.environment["LAKEPIN_CATALOG"]
         settings = s3_settings(lake.endpoint)
         lake.catalog = load_catalog("rest", uri=uri, token="hush-token", **settings)
@@ -36,7 +36,7 @@ def test_rest_with_a_bearer_token(tmp_path):
 
 
 def test_rest_with_oauth2_outlasts_revoked_tokens(tmp_path):
-    with Lake(tmp_path) as lake, behind_rest(lake, credential=CREDENTIAL) as rest:
+    with Lake(tmp_path, commits=True) as lake, behind_rest(lake, credential=CREDENTIAL) as rest:
         lake.environment["LAKEPIN_CATALOG_CREDENTIAL"] = CREDENTIAL
         job = start_the_job(lake)
         rest.tokens.clear()
@@ -44,7 +44,10 @@ def test_rest_with_oauth2_outlasts_revoked_tokens(tmp_path):
 
 
 def test_rest_with_vended_credentials_reads_the_table_only_with_those(tmp_path):
-    with Lake(tmp_path) as lake, behind_rest(lake, vended=s3_settings(lake.endpoint, "vended")):
+    with (
+        Lake(tmp_path, commits=True) as lake,
+        behind_rest(lake, vended=s3_settings(lake.endpoint, "vended")),
+    ):
         lake.environment["AWS_ACCESS_KEY_ID"] = "own"
         go_on_writing(*start_the_job(lake))
         assert set(lake.store_stats(key="/robots/frames/")["clients"]) == {ACCESS_KEY, "vended"}
@@ -63,7 +66,7 @@ def test_new_keys_in_a_tables_properties_reach_every_running_process(tmp_path):
         files, work = (lake.store_stats(key=key)["clients"] for key in ("parquet$", "/_lakepin/"))
         return set(files), set(work)
 
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         # Two of the nodes do not watch the catalog.
         service = Service(lake, nodes=5, memory="0", disk="0")
         table = lake.create_table("robots.frames", frames(0, 100))
@@ -91,6 +94,6 @@ def test_new_keys_in_a_tables_properties_reach_every_running_process(tmp_path):
     ],
 )
 def test_rest_refusals_are_quoted_without_the_secret(tmp_path, flag, cause):
-    with Lake(tmp_path) as lake, behind_rest(lake, credential=CREDENTIAL):
+    with Lake(tmp_path, commits=True) as lake, behind_rest(lake, credential=CREDENTIAL):
         done = lake.lakepin("index", "status", "robots.frames", flag, check=False)
     assert done.returncode and cause in done.stderr and "hush" not in done.stderr

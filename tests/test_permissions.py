@@ -35,7 +35,7 @@ def variables_of(role, lake):
 @pytest.fixture
 def lake(tmp_path):
     with minio() as endpoint, postgres() as uri:
-        with Lake(tmp_path, endpoint=endpoint, catalog_uri=uri) as lake:
+        with Lake(tmp_path, endpoint=endpoint, catalog_uri=uri, commits=True) as lake:
             yield lake
 
 

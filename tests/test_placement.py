@@ -10,6 +10,7 @@ import requests
 from harness import FRAME_INDEX, Service, eventually, frames
 from test_metrics import metrics
 
+CONSENTS = True
 DIMENSIONS = 64
 FROM_STORE = "lakepin_index_read_bytes_total"
 FROM_PEERS = "lakepin_peer_read_bytes_total"

@@ -14,6 +14,7 @@ from web.steps import PIXEL
 
 import lakepin
 
+CONSENTS = True
 TABLE = "robots.frames"
 PIXEL_ADDRESS = f"data:image/gif;base64,{base64.b64encode(PIXEL).decode()}"
 

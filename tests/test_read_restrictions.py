@@ -6,6 +6,7 @@ from harness import Refused, Service, eventually, frames
 from harness.job import behind_rest
 from pyiceberg.exceptions import ForbiddenError
 
+CONSENTS = True
 MASK = {"required-column-projections": [{"field-id": 1, "action": "replace-with-null"}]}
 
 

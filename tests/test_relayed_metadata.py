@@ -89,7 +89,7 @@ def check_reads(lake, files):
 
 @pytest.mark.own_cores(4)
 def test_each_file_leaves_the_store_at_most_four_times(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table("robots.followed", rows(0))
         check_reads(lake, follow(serve(lake, table), table, range(1, 7)))
 

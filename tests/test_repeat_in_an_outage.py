@@ -7,6 +7,8 @@ import pyarrow as pa
 import pytest
 from harness import Refused, Service, eventually
 
+CONSENTS = True
+
 
 @pytest.mark.parametrize("named_by", ["exact", "ref"])
 def test_a_repeat_with_a_subquery_is_answered_while_the_catalog_hangs(lake, named_by):

@@ -29,7 +29,7 @@ def ticks_by_niceness(process):
 
 @pytest.mark.own_cores(4)
 def test_a_bulk_query_on_many_segments_works_at_its_own_priority_and_is_charged(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = Service(lake, nodes=1)
         rows = pa.table({"uri": [f"s3://videos/Site/{row:030}.mp4" for row in range(60_000)]})
         table = lake.create_table("robots.videos", rows)
@@ -81,7 +81,7 @@ def send_greedily(service, requests, client="greedy"):
 )
 @pytest.mark.own_cores(4)
 def test_light_queries_do_not_wait_for_those_that_turn_out_costly(tmp_path, kind, nodes, count):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = service_with_long_logs(lake, nodes)
         # No two have the same shape, so none tells what another costs.
         send_greedily(service, [ENDLESS[kind] | {"select": ["log"] * it} for it in range(count)])
@@ -99,7 +99,7 @@ def test_light_queries_do_not_wait_for_those_that_turn_out_costly(tmp_path, kind
 
 @pytest.mark.own_cores(4)
 def test_one_clients_long_computations_leave_threads_for_anothers_heavy_query(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = service_with_long_logs(lake, nodes=1)
         # It then admits as many at once as the coordinators of a large cluster send to each node.
         count = 49 + len(os.sched_getaffinity(0))
@@ -121,7 +121,7 @@ def test_one_clients_long_computations_leave_threads_for_anothers_heavy_query(tm
 @pytest.mark.own_cores(4)
 def test_a_few_clients_long_searches_do_not_shut_the_heavy_lane(tmp_path):
     """H624."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service, clients = service_with_long_logs(lake, nodes=1), ["a", "b", "c", "d"]
         for client in clients:
             send_greedily(service, [ENDLESS["like"] | {"select": [], "limit": 2000}], client)
@@ -142,7 +142,7 @@ def service_with_short_table(lake, threads, memory):
 
 @pytest.mark.parametrize("threads, memory", [("1", "2GiB"), ("2", "550MiB")])
 def test_a_commit_does_not_wait_for_another_tables_long_texts(tmp_path, threads, memory):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service, short = service_with_short_table(lake, threads, memory)
         logs = pa.array(["Greifkraftüberschreitung " * 4000] * 250)
         rows = pa.table({"log": pa.chunked_array([logs] * 250)})
@@ -166,7 +166,7 @@ def test_a_commit_does_not_wait_for_another_tables_long_texts(tmp_path, threads,
 
 
 def test_a_task_that_gave_way_is_run_again(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service, short = service_with_short_table(lake, threads="4", memory="550MiB")
         long = lake.create_table("robots.long", pa.table({"id": range(60_000)}))
         for _ in range(3):
@@ -190,7 +190,7 @@ def log_of(service):
 
 
 def test_the_client_that_fills_the_line_is_listed_first(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = Service(lake, nodes=1, memory="0", disk="0", LAKEPIN_THREADS="1")
         logs = lake.create_table("robots.logs", pa.table({"log": ["x " * 2_000_000]}))
         service.index(logs, "--filter=log")

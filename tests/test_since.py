@@ -24,6 +24,7 @@ from pyiceberg.types import DecimalType, LongType
 
 import lakepin
 
+CONSENTS = True
 COLUMNS = "--filter=frame_id,episode_id,step,captured_at,model,reviewed,force"
 INDEX = ["--vector=embedding", "--text=notes", COLUMNS, "--max-segment-rows=300"]
 KEYS = [["frame_id"], ["frame_id"], ["episode_id"], ["force"], ["episode_id", "step"]]

@@ -13,6 +13,7 @@ from harness import LAKEPIN, Refused, eventually
 
 import lakepin
 
+CONSENTS = True
 NAMES = itertools.count()
 
 

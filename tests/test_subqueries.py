@@ -20,6 +20,7 @@ from harness.typed import FLAGS, database_of, typed_rows
 import lakepin
 from lakepin import batch as python_batch
 
+CONSENTS = True
 FAMILIES = [
     ["small", "big", "single", "wide", "price", "exact", "readings['a']", "small % 100"],
     ["day", "naive", "moment", "far", "moment::DATE", "date_trunc('week', naive)"],

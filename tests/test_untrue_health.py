@@ -27,7 +27,7 @@ INDEX = ["--vector=embedding", "--text=notes", "--filter=frame_id,site,tags"]
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

@@ -5,7 +5,7 @@ from harness.metastore import Metastore
 
 @pytest.fixture
 def own_lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

@@ -73,7 +73,7 @@ def test_a_connection_that_goes_silent_between_statements_is_replaced(tmp_path):
         if b"iceberg_tables" in piece:
             has_read.set()
 
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri, commits=True) as lake:
         lake.callback(is_over.set)
         table = lake.create_table(NAME, frames(0, 10))
         Service(lake, nodes=1).index(table, *FRAME_INDEX)
@@ -85,7 +85,7 @@ def test_a_connection_that_goes_silent_between_statements_is_replaced(tmp_path):
 
 
 def test_a_postgres_uri_may_name_its_host_only_in_a_parameter(tmp_path):
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri, commits=True) as lake:
         with lake.catalog.engine.begin() as sql:
             sockets = sql.exec_driver_sql("SHOW unix_socket_directories").scalar()
             sql.exec_driver_sql('CREATE ROLE "a+b&c@d" SUPERUSER LOGIN')
@@ -102,7 +102,7 @@ def test_a_postgres_uri_may_name_its_host_only_in_a_parameter(tmp_path):
 
 
 def test_a_catalogs_uri_is_read_as_sqlalchemy_reads_it(tmp_path):
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri, commits=True) as lake:
         port = lake.catalog.engine.url.port
         lake.create_table(NAME, frames(0, 10))
         catalog = f"--catalog=postgresql://lake:k/3?Z#q@/postgres?host=127.0.0.1:{port}"
@@ -112,7 +112,7 @@ def test_a_catalogs_uri_is_read_as_sqlalchemy_reads_it(tmp_path):
 def test_a_sqlite_path_may_have_escapes_or_be_a_uri(tmp_path):
     (tmp_path / "my lake").mkdir()
     escaped = f"{tmp_path}/my%20lake/c.db"
-    with Lake(tmp_path, catalog_uri=f"sqlite:///{tmp_path}/my lake/c.db") as lake:
+    with Lake(tmp_path, catalog_uri=f"sqlite:///{tmp_path}/my lake/c.db", commits=True) as lake:
         for number, path in enumerate([escaped, f"file:{escaped}?uri=true"]):
             name = f"{NAME}{number}"
             lake.create_table(name, frames(0, 10))
@@ -120,7 +120,7 @@ def test_a_sqlite_path_may_have_escapes_or_be_a_uri(tmp_path):
 
 
 def test_without_commits_an_indexer_vouches_for_its_postgres_server(tmp_path):
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri, commits=True) as lake:
         tidy = {"write.metadata.delete-after-commit.enabled": "true"}
         table = lake.create_table(NAME, frames(0, 10), properties=tidy)
         written = table.metadata_location

@@ -12,7 +12,7 @@ VERSIONING = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfi
 
 def test_doctor_warns_of_a_bucket_that_keeps_versions(tmp_path):
     """H61."""
-    with moto() as endpoint, Lake(tmp_path, endpoint=endpoint) as lake:
+    with moto() as endpoint, Lake(tmp_path, endpoint=endpoint, commits=True) as lake:
         lake.create_table("robots.frames", frames(0, 10))
         assert "keeps versions" not in lake.lakepin("doctor", "robots.frames").stdout
         requests.put(f"{endpoint}/lake?versioning", VERSIONING).raise_for_status()
@@ -27,7 +27,7 @@ def store_again(endpoint, table, **how):
 
 
 def test_doctor_warns_of_reads_that_each_call_kms(tmp_path):
-    with moto() as endpoint, Lake(tmp_path, endpoint=endpoint) as lake:
+    with moto() as endpoint, Lake(tmp_path, endpoint=endpoint, commits=True) as lake:
         table = lake.create_table("robots.frames", frames(0, 10))
         for has_bucket_key in True, False:
             how = {"ServerSideEncryption": "aws:kms", "BucketKeyEnabled": has_bucket_key}
@@ -36,7 +36,7 @@ def test_doctor_warns_of_reads_that_each_call_kms(tmp_path):
 
 
 def test_an_archived_file_is_not_taken_for_an_outage(tmp_path):
-    with moto() as endpoint, Lake(tmp_path, endpoint=endpoint) as lake:
+    with moto() as endpoint, Lake(tmp_path, endpoint=endpoint, commits=True) as lake:
         # A node with caches loads small pages ahead, and would not miss the file.
         service = Service(lake, nodes=1, memory="0", disk="0")
         table = lake.create_table("robots.frames", frames(0, 10))
@@ -60,7 +60,7 @@ class WithoutVending(RestCatalog):
 
 
 def test_a_catalog_that_cannot_vend_credentials_needs_no_setting(tmp_path):
-    with Lake(tmp_path) as lake, WithoutVending(lake.catalog).serving() as uri:
+    with Lake(tmp_path, commits=True) as lake, WithoutVending(lake.catalog).serving() as uri:
         lake.environment["LAKEPIN_CATALOG"] = uri
         table, service = lake.create_table("robots.frames", frames(0, 10)), Service(lake, nodes=1)
         service.index(table, *FRAME_INDEX)

@@ -39,13 +39,13 @@ def lake_on(kind, folder, stack):
     enter = stack.enter_context
     match kind:
         case "postgres":
-            lake = enter(Lake(folder, catalog_uri=enter(postgres())))
+            lake = enter(Lake(folder, catalog_uri=enter(postgres()), commits=True))
         case "glue":
             lake = enter(glue_lake(folder, enter(moto())))
         case "hive 2.3.9" | "hive 2.3.10":
             lake = enter(hive_lake(folder, enter(hive(kind.split()[1]))))
         case _:
-            lake = enter(Lake(folder))
+            lake = enter(Lake(folder, commits=True))
     if kind == "rest":
         enter(behind_rest(lake))
     lake.accept("late-commits")

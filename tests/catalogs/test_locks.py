@@ -346,7 +346,11 @@ def test_an_indexer_that_is_paused_under_sqlites_lock_stops_no_writer(own_lake):
 
 def test_statements_that_wait_for_a_lock_do_not_pile_up_in_postgres(tmp_path):
     waiting = sqlalchemy.text("SELECT count(*) FROM pg_locks WHERE NOT granted")
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake, ThreadPoolExecutor() as pool:
+    with (
+        postgres() as uri,
+        Lake(tmp_path, catalog_uri=uri, commits=True) as lake,
+        ThreadPoolExecutor() as pool,
+    ):
         lake.create_table(NAME, frames(0, 10))
         with lake.catalog.engine.begin() as migration:
             migration.execute(sqlalchemy.text("LOCK TABLE iceberg_tables"))
@@ -359,7 +363,11 @@ def test_statements_that_wait_for_a_lock_do_not_pile_up_in_postgres(tmp_path):
 def test_two_first_writers_can_set_up_a_postgres_catalog_at_once(tmp_path):
     waiting = sqlalchemy.text("SELECT count(*) FROM pg_locks WHERE NOT granted")
     write = ["sandbox", "write", NAME, "--location=s3://lake/robots/frames", "--rows=100"]
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake, ThreadPoolExecutor() as pool:
+    with (
+        postgres() as uri,
+        Lake(tmp_path, catalog_uri=uri, commits=True) as lake,
+        ThreadPoolExecutor() as pool,
+    ):
         lake.catalog.destroy_tables()
         with lake.catalog.engine.begin() as first:
             IcebergTables.__table__.create(first)
@@ -371,7 +379,7 @@ def test_two_first_writers_can_set_up_a_postgres_catalog_at_once(tmp_path):
 
 def test_a_node_watches_many_tables_on_one_connection(tmp_path):
     ours = sqlalchemy.text("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'node'")
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri, commits=True) as lake:
         tables = [lake.create_table(f"robots.t{number}", frames(0, 10)) for number in range(6)]
         service = Service(lake, nodes=1, PGAPPNAME="indexer")
         node = Service(lake, nodes=1, indexers=0, PGAPPNAME="node")

@@ -11,7 +11,11 @@ DROP = "DELETE FROM iceberg_tables WHERE catalog_name=:c AND table_namespace=:n 
 
 def test_no_statement_of_ours_meets_that_of_another_client(tmp_path):
     pgbench = program("pgbench", *Path("/usr/lib/postgresql").glob("*/bin"))
-    with postgres() as uri, pgbouncer(uri) as pooled, Lake(tmp_path, catalog_uri=uri) as lake:
+    with (
+        postgres() as uri,
+        pgbouncer(uri) as pooled,
+        Lake(tmp_path, catalog_uri=uri, commits=True) as lake,
+    ):
         table = lake.create_table("robots.frames", frames(0, 300))
         # PgBouncer forgets the unnamed statement between clients whose settings differ.
         lake.environment["LAKEPIN_CATALOG"] = alike = f"{pooled}?application_name=lake"

@@ -110,7 +110,7 @@ def database(tmp_path_factory):
     issue_version_3(folder, "later")
     with (
         postgres() as uri,
-        Lake(folder, catalog_uri=uri) as lake,
+        Lake(folder, catalog_uri=uri, commits=True) as lake,
         lake.catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT") as sql,
     ):
         lake.create_table(NAME, frames(0, 10))
@@ -250,7 +250,7 @@ def test_renewed_certificates_are_read_without_a_restart(database, tmp_path, mod
 
     move_to("root")
     own = {"user": "holder", "cert": "renewed.crt", "key": "renewed.key", "rootcert": "trusted.crt"}
-    with Lake(tmp_path, catalog_uri=str(database.lake.catalog.engine.url)) as lake:
+    with Lake(tmp_path, catalog_uri=str(database.lake.catalog.engine.url), commits=True) as lake:
         lake.environment["LAKEPIN_CATALOG"] = database.uri(mode, **own)
         table = lake.create_table(f"robots.{mode.replace('-', '_')}", frames(0, 10))
         service = Service(lake, nodes=1)

@@ -19,7 +19,7 @@ WHOLE_BUCKET = {"LAKEPIN_ALLOW_LOCATION": "s3://lake"}
 
 @pytest.fixture(scope="module")
 def lake(module_folder):
-    with Lake(module_folder, variables=WHOLE_BUCKET) as lake:
+    with Lake(module_folder, variables=WHOLE_BUCKET, commits=True) as lake:
         yield lake
 
 
@@ -31,7 +31,7 @@ def service(lake):
 
 @pytest.fixture
 def own_lake(tmp_path):
-    with Lake(tmp_path, variables=WHOLE_BUCKET) as lake:
+    with Lake(tmp_path, variables=WHOLE_BUCKET, commits=True) as lake:
         yield lake
 
 

@@ -64,7 +64,7 @@ def test_it_is_reported_after_a_release_that_was_refused(own_lake, own_service):
 
 @pytest.mark.parametrize("is_allowed", [False, True])
 def test_the_reports_tell_of_a_version_whose_files_lie_in_an_earlier_folder(tmp_path, is_allowed):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = Service(lake, nodes=1)
         table, _ = indexed(service)
         lake.lakepin("keep", NAME, "paper")

@@ -19,6 +19,7 @@ from web.steps import PIXEL
 
 import lakepin
 
+CONSENTS = True
 TABLE = "robots.frames"
 WINDOW = {"by": "episode_id", "order": "captured_at", "around": "1s"}
 STEPS = ["frame_id < 99", "frame_id > 0"]

@@ -18,6 +18,7 @@ from harness.service import answer_of
 import lakepin
 from lakepin import batch as python_batch
 
+CONSENTS = True
 MIXED = [
     {"text": {"query": "cup slipped"}, "count": True, "facets": ["model"]},
     {"vector": {"like": ["frame_id = 4", "frame_id = 900"]}, "distinct_by": "episode_id"},

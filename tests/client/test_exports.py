@@ -19,6 +19,7 @@ from harness import LAKEPIN, Service, eventually, frames, vectors
 import lakepin
 from lakepin.export import Digest
 
+CONSENTS = True
 ROWS = 12_000
 WITHOUT_TMPFILE = [sys.executable, Path(__file__).with_name("without_tmpfile.py")]
 # It ends in the middle of the table, and moves on by a frame every 33 ms.

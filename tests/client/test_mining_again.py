@@ -10,6 +10,7 @@ from harness import Refused, eventually, mining, vectors
 
 import lakepin
 
+CONSENTS = True
 ROWS, TABLE = 60_000, "robots.noise"
 WINDOW = {"by": "episode", "order": "id", "around": 1}
 KINDS = {

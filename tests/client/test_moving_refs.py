@@ -13,6 +13,7 @@ from harness.processes import in_background
 
 import lakepin
 
+CONSENTS = True
 ROWS = 300
 
 

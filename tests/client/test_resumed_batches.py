@@ -17,6 +17,7 @@ from pyiceberg.types import StringType
 import lakepin
 from lakepin import batch as python_batch
 
+CONSENTS = True
 ROWS = 300
 VECTORS = np.random.default_rng(0).normal(size=(6, 32))
 

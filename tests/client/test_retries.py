@@ -14,6 +14,8 @@ from harness.processes import in_background
 import lakepin
 from lakepin.nodes import HEADERS
 
+CONSENTS = True
+
 
 @pytest.fixture(scope="module")
 def table(lake, service):

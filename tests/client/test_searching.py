@@ -15,6 +15,7 @@ from harness import FRAME_INDEX, Oracle, Service, eventually, frames
 
 import lakepin
 
+CONSENTS = True
 TOKEN = "hush-token"
 VECTOR = np.random.default_rng(0).normal(size=32).astype(np.float32)
 

@@ -17,6 +17,7 @@ from harness.processes import in_background
 
 import lakepin
 
+CONSENTS = True
 ROWS = 10
 LARGE = [{"filter": f"model = '{'v' * 5_000_000}'"}] * 4
 

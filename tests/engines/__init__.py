@@ -58,7 +58,7 @@ def rest_lake(folder):
     with Processes(folder, {}) as catalog:
         catalog.start("catalog", [*server, port, "type=hadoop", f"warehouse={warehouse}"])
         eventually(lambda: requests.get(f"{uri}/v1/config"))
-        with Lake(folder, catalog_uri=uri, warehouse=warehouse) as lake:
+        with Lake(folder, catalog_uri=uri, warehouse=warehouse, commits=True) as lake:
             lake.catalog.create_namespace("robots")
             yield lake
 

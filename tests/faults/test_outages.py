@@ -51,7 +51,7 @@ def commit_while_some_lack_the_catalog(rig: Rig, lacking: set[str]) -> None:
 
 
 def test_a_new_index_leaves_every_node_ready(tmp_path: Path) -> None:
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = Service(lake, AWS_ACCESS_KEY_ID="service")
         service.index(lake.create_table("robots.old", frames(0, 100)), *FRAME_INDEX)
 
@@ -203,7 +203,7 @@ def test_at_least_takes_a_served_descendant_while_a_slow_node_holds_the_newest_b
 def test_a_node_that_cannot_prove_its_version_fresh_is_ready_only_after_a_while(
     tmp_path: Path,
 ) -> None:
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service, table = Service(lake, nodes=1), lake.create_table("robots.old", frames(0, 100))
         service.index(table, *FRAME_INDEX)
         service.indexers[0].kill()

@@ -220,7 +220,7 @@ def begin(lake, history):
 
 
 def write_archive(history):
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service, table = begin(lake, history)
         history(service, table)
         stop(service.indexers[0])

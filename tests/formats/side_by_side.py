@@ -186,7 +186,7 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, commits, report_figu
 
 def test_off_ends_its_commits_and_costs_its_nodes_with_another_login_no_query(tmp_path):
     """H631."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table(TABLE, frames(0, 300))
         with previous_release():
             old = Service(lake, nodes=1, **BRISK)
@@ -216,7 +216,7 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
         found = [service.search(table, **request, snapshot=choice) for choice in choices]
         return choices, [(it["hits"], it["count"], it["reading"]) for it in found]
 
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = register(lake, archive)
         if knows_the_consent():
             with previous_release():
@@ -244,7 +244,7 @@ def test_deletes_go_on_from_the_keys_and_delete_files_of_the_previous_release(tm
     def delete(*frame_ids):
         writer.commit(table, [writer.equality_deletes(table, frame_id=list(frame_ids))])
 
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table(TABLE, frames(0, 300))
         (first_file,) = writer.locations(table)
         with previous_release(), Service(lake, **BRISK) as old:
@@ -277,7 +277,7 @@ def test_a_restore_brings_back_a_definition_that_the_previous_release_kept(tmp_p
         writer.append(table, frames(first, 5))
         service.catch_up(table)
 
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table(TABLE, frames(0, 300))
         with previous_release():
             service = Service(lake, nodes=1, indexers=0, **BRISK)

@@ -66,7 +66,7 @@ class Earlier:
 
 @pytest.fixture(params=ARCHIVES)
 def earlier(tmp_path, request):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield Earlier(lake, request.param)
 
 

@@ -34,7 +34,7 @@ def upgraded(lake, table):
 
 
 def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVES / "format-1.tar.gz")
         service = upgraded(lake, table)
         lake.lakepin("index", "bind", TABLE)
@@ -50,7 +50,7 @@ def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp
 
 
 def test_a_command_finds_an_index_that_is_upgraded_between_two_of_its_reads(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVES / "format-1.tar.gz")
         old_metadata = table.metadata_location
         stop(upgraded(lake, table).indexers[0])
@@ -84,7 +84,7 @@ def with_lost_roots(lake, roots, metadata_files):
 def test_a_tag_keeps_its_definition_when_its_root_of_format_1_is_lost(
     tmp_path, roots, metadata_files
 ):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = with_lost_roots(lake, roots, metadata_files)
         assert towels(upgraded(lake, table), ref="paper") == 1
 
@@ -101,13 +101,13 @@ def check_refused_until_kept_again(lake, table):
 
 
 def test_a_tag_is_refused_when_nothing_holds_its_definition(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         check_refused_until_kept_again(lake, with_lost_roots(lake, 2, "deleted"))
 
 
 def test_a_tag_is_refused_when_its_entry_of_format_1_is_lost(tmp_path):
     """The record lists only the latest versions, and the log with the others may be lost."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = with_lost_roots(lake, 0, "deleted")
         entries = [f"lakepin.version.{it.snapshot_id}" for it in table.snapshots()[:2]]
         table.transaction().remove_properties(*entries).commit_transaction()
@@ -116,7 +116,7 @@ def test_a_tag_is_refused_when_its_entry_of_format_1_is_lost(tmp_path):
 
 @pytest.mark.parametrize("is_released", [False, True])
 def test_a_backup_from_before_the_upgrade_brings_back_the_unreleased_tags(tmp_path, is_released):
-    with chdir(tmp_path), Lake(tmp_path, catalog_uri=SAME_ADDRESS) as lake:
+    with chdir(tmp_path), Lake(tmp_path, catalog_uri=SAME_ADDRESS, commits=True) as lake:
         table, tags = restore(lake, ARCHIVES / "format-3.tar.gz"), ("paper", "head")
         copy_catalog(lake, "catalog", "backup")
         service = upgraded(lake, table)
@@ -145,7 +145,7 @@ def test_a_backup_from_before_the_upgrade_brings_back_the_unreleased_tags(tmp_pa
 @pytest.mark.parametrize("is_bound", [True, False])
 def test_a_tag_that_was_set_anew_has_the_words_that_the_upgrade_found(tmp_path, is_bound):
     """B162."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         load = restore_at_own_address if is_bound else restore
         table, paper = load(lake, ARCHIVES / "format-5.tar.gz"), {"ref": "paper"}
         service = Service(lake, nodes=1, indexers=0, LAKEPIN_COMMIT_GAP_MS="100")
@@ -164,7 +164,7 @@ def write_archive(binary, name, history, with_history=False):
     with (
         tempfile.TemporaryDirectory() as folder,
         chdir(folder),
-        Lake(folder, catalog_uri=SAME_ADDRESS) as lake,
+        Lake(folder, catalog_uri=SAME_ADDRESS, commits=True) as lake,
     ):
         service = Service(lake, nodes=1)
         rows = pa.table({"id": [1, 2], "notes": ["two towels", "one towel"]})

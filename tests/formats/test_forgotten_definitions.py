@@ -22,7 +22,7 @@ TOWELS = {"text": {"query": "towels"}, "count": True, "snapshot": {"ref": "paper
 
 
 def test_a_tag_keeps_its_definition_in_the_rebuild_and_in_a_repair(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVE)
         service = Service(lake, nodes=1, memory="0", disk="0")
         eventually(lambda: outcome(service, table, **TOWELS) != "index_behind", timeout=60)
@@ -46,7 +46,7 @@ def write_archive(first, second):
         table.refresh().append(pa.table({"notes": ["a cup"]}))
         service.catch_up(table)
 
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service = start(first)
         table = lake.create_table(TABLE, pa.table({"notes": ["two towels", "one towel"]}))
         kept = table.current_snapshot().snapshot_id

@@ -30,7 +30,7 @@ ALTER = ["index", "alter", TABLE, "--add-filter=id"]
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

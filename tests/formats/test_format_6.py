@@ -38,7 +38,7 @@ def check_tags(service):
 
 @pytest.mark.parametrize("load", [restore_at_own_address, restore])
 def test_it_opens_whole_and_is_upgraded_without_a_rebuild(tmp_path, load):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = load(lake, ARCHIVE)
         ours = [name for name in table.refs() if name.startswith("lakepin-")]
         assert {name.split("-")[1] for name in ours} == {"head", "pin"}
@@ -77,7 +77,7 @@ def test_it_opens_whole_and_is_upgraded_without_a_rebuild(tmp_path, load):
 
 
 def test_it_serves_no_tag_that_another_index_may_have_served_before_a_bind(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore_at_own_address(lake, ARCHIVE)
         old = index_status(lake, table)["id"]
         # The upgrade would note its tags, so it is dropped as that release dropped it.
@@ -99,7 +99,7 @@ def tag(table, name, snapshot_id=None):
 
 
 def write_archive():
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service = Service(lake, nodes=1, LAKEPIN_COMMIT_GAP_MS="100")
         rows = pa.table({"id": [1, 2], "notes": ["two towels", "one towel"]})
         table = lake.create_table(TABLE, rows)

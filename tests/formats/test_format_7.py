@@ -33,7 +33,7 @@ def check_tags(service, table):
 
 @pytest.mark.parametrize("is_at_own_address", [True, False])
 def test_it_opens_whole_and_goes_on_without_a_commit_or_a_rebuild(tmp_path, is_at_own_address):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = register(lake, ARCHIVE)
         if is_at_own_address:
             (registry,) = lake.objects.rglob(f"{table.metadata.table_uuid}.json")

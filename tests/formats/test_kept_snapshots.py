@@ -27,7 +27,7 @@ UNSEALED = [archive for archive in KEPT if archive.name < "format-5"]
 
 @pytest.mark.parametrize("archive", [*KEPT, REBUILT], ids=lambda p: p.name)
 def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         if archive == REBUILT:
             resume(lake, "rebuilt")
         else:
@@ -60,7 +60,7 @@ def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
 
 @pytest.mark.parametrize("archive", UNSEALED, ids=lambda p: p.name)
 def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore_at_own_address(lake, archive)
         head = table.current_snapshot().snapshot_id
         table.manage_snapshots().create_tag(head, "weekly", max_ref_age_ms=10**15).commit()
@@ -84,7 +84,7 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
 
 @pytest.mark.parametrize("turns", [5, 8], ids=["with room in its log", "with none"])
 def test_kept_tags_of_an_idle_rest_table_get_their_age_with_the_consent(tmp_path, turns):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         lake.accept("clones")
         table = restore(lake, Path(__file__).parent / "kept/format-3.tar.gz")
         table.append(frames(500, 5))
@@ -108,7 +108,7 @@ def test_kept_tags_of_an_idle_rest_table_get_their_age_with_the_consent(tmp_path
 
 
 def test_a_tag_that_is_older_than_the_index_can_be_kept_again(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table(TABLE, frames(0, 5))
         first = table.current_snapshot().snapshot_id
         table.manage_snapshots().create_tag(first, "early").commit()
@@ -120,7 +120,7 @@ def test_a_tag_that_is_older_than_the_index_can_be_kept_again(tmp_path):
 
 
 def test_no_tag_is_changed_on_a_table_without_an_index(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table(TABLE, frames(0, 5))
         first = table.current_snapshot().snapshot_id
         table.manage_snapshots().create_tag(first, "early").commit()
@@ -131,7 +131,7 @@ def test_no_tag_is_changed_on_a_table_without_an_index(tmp_path):
 
 def write_archive(path):
     """There are more versions than the table's properties hold, so the first are in the log."""
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service = Service(lake, nodes=1)
         table = lake.create_table(TABLE, frames(0, 60))
         service.index(table, *FRAME_INDEX)

@@ -42,7 +42,7 @@ def old_indexer(work):
 
 @pytest.mark.parametrize("work", ["work", "work/4", "work/5", "work/6", "work/7"])
 def test_an_old_indexer_gets_neither_the_lease_nor_a_task(tmp_path, work):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = lake.create_table(TABLE, frames(0, 300))
         lake.lakepin("index", "create", TABLE, *FRAME_INDEX)
         with old_indexer(index_folder(lake, table) / work) as seen:
@@ -56,7 +56,7 @@ def test_an_old_indexer_gets_neither_the_lease_nor_a_task(tmp_path, work):
 
 
 def test_damage_is_reported_to_the_indexers_that_can_read_the_state(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         resume(lake, "altering")
         (objects,) = lake.objects.rglob("frames-*/*/objects")
         for file in objects.iterdir():
@@ -87,7 +87,7 @@ def format_of(state):
 
 @pytest.mark.parametrize("format", [4, 5, 6, 7])
 def test_new_indexers_wait_for_an_old_one_that_takes_a_free_lease(tmp_path, format):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table, state, work = old_index(lake, format)
         service = Service(lake, nodes=1, indexers=0)
         # The lease appears only after the new indexer's first look, however slowly that comes.
@@ -107,7 +107,7 @@ def test_new_indexers_wait_for_an_old_one_that_takes_a_free_lease(tmp_path, form
 
 @pytest.mark.parametrize("format", [4, 5, 6, 7])
 def test_new_nodes_ask_the_old_indexers_for_pins(tmp_path, format):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table, _, work = old_index(lake, format)
         older = table.history()[0].snapshot_id
         for name, ref in table.refs().items():
@@ -122,7 +122,7 @@ def test_new_nodes_ask_the_old_indexers_for_pins(tmp_path, format):
 @pytest.mark.parametrize("format", [4, 5, 6, 7])
 def test_a_clone_asks_the_planner_of_the_earlier_format(tmp_path, format):
     """Those of format 4 answer no questions, so the user has to vouch for the clone."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         _, _, work = old_index(lake, format)
         (work / "planner").write_bytes(b"a lease")
         flags = ["--filter=frame_id", "--index-location=s3://lake/own", "--unwitnessed"]

@@ -29,7 +29,7 @@ MOST_STOPS = 16
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 
@@ -150,7 +150,7 @@ def test_versions_that_are_already_wrong_are_repaired_unasked(lake, history):
 
 
 def write_archive(history):
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service, table, wrong = history(lake)
         assert not is_right(service, table, wrong)
         tag(table, wrong, "wrong")

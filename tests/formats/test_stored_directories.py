@@ -60,7 +60,7 @@ def check_directories(service, table, oracle=None):
     "archive", sorted(Path(__file__).parent.glob("directories/*.tar.gz")), ids=lambda p: p.name
 )
 def test_stored_directories_serve_and_are_carried_on(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, archive)
         service = serve(lake, archive)
         wait_until_covered(service, table)
@@ -79,7 +79,7 @@ def test_stored_directories_serve_and_are_carried_on(tmp_path, archive):
 
 def test_format_4_gains_columns_without_being_built_again(tmp_path):
     archive = Path(__file__).parent / "directories" / "format-4.tar.gz"
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, archive)
         service = serve(lake, archive)
         service.start_indexer(0, LAKEPIN_LOG="lakepin_indexer::work::exchange=debug")
@@ -102,7 +102,7 @@ def test_format_4_gains_columns_without_being_built_again(tmp_path):
 
 def test_an_alter_that_overtakes_the_upgrade_does_its_work_once(tmp_path):
     archive = Path(__file__).parent / "directories" / "format-4.tar.gz"
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         restore(lake, archive)
         service = serve(lake, archive)
         slow = {"fault": "stall", "stall_ms": 1000, "client": "indexer", "methods": ["PUT"]}
@@ -126,7 +126,7 @@ def test_an_alter_that_overtakes_the_upgrade_does_its_work_once(tmp_path):
 def test_an_alter_that_outlasts_the_packing_of_page_maps_does_its_work_once(tmp_path):
     """B301. The slow reads make it take a second round, by which time the maps are packed."""
     archive = Path(__file__).parent / "directories" / "format-4.tar.gz"
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         restore(lake, archive)
         service = serve(lake, archive)
         slow = {"fault": "stall", "stall_ms": 1000, "client": "indexer", "key": "parquet$"}
@@ -146,7 +146,7 @@ def test_an_alter_that_outlasts_the_packing_of_page_maps_does_its_work_once(tmp_
 
 
 def write_archive(path):
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service = Service(lake, nodes=1)
         table = lake.create_table(TABLE, rows(range(SEGMENTS)))
         service.index(table, *FRAME_INDEX, f"--max-segment-rows={SEGMENT_ROWS}")

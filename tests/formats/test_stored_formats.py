@@ -21,7 +21,7 @@ from harness.queries import check_queries
     "archive", sorted(Path(__file__).parent.glob("*.tar.gz")), ids=lambda p: p.name
 )
 def test_a_stored_index_opens_whole(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, archive)
         service = serve(lake, archive, nodes=3)
 
@@ -52,7 +52,7 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
 
 def write_archive(path):
     """The table's history gives the index a mask, a rewritten row map and an older version."""
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service = Service(lake, nodes=1)
         table = lake.create_table(TABLE, frames(0, 400))
         service.index(table, *FRAME_INDEX)

@@ -29,7 +29,7 @@ RELEASES = {6: test_format_6.ARCHIVE, 7: ARCHIVE}
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 
@@ -128,7 +128,7 @@ def test_an_on_that_waited_in_a_backup_stamps_no_table_after_an_off(lake):
 
 
 def write_archive():
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         table = at_own_address(lake, test_format_6.ARCHIVE)
         lake.lakepin("index", "commits", TABLE, "on")
         service = Service(lake, nodes=1, LAKEPIN_COMMIT_GAP_MS="100")

@@ -20,7 +20,7 @@ IN_USE = "upgrade or stop them"
 
 @pytest.fixture
 def lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield lake
 
 

@@ -91,7 +91,7 @@ def check_all(service, table, archive):
 
 
 def test_it_serves_without_an_indexer(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore_at_own_address(lake, archive)
         service = Service(lake, nodes=1, indexers=0)
         check_all(service, table, archive)
@@ -104,7 +104,7 @@ def test_it_serves_without_an_indexer(tmp_path, archive):
 
 
 def test_deletes_and_a_compaction_go_on_from_its_keys_and_fingerprints(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore_at_own_address(lake, archive)
         files = writer.locations(table, table.snapshot_by_name("before").snapshot_id)
         service = Service(lake, nodes=1, indexers=0)
@@ -121,7 +121,7 @@ def test_deletes_and_a_compaction_go_on_from_its_keys_and_fingerprints(tmp_path,
 
 
 def write_archive(path):
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service = Service(lake, nodes=1, indexers=0)
         service.start_indexer(0, **INDEXER)
         table = lake.create_table(TABLE, with_poses(0))

@@ -44,7 +44,7 @@ def is_refused(service, **snapshot):
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
 def test_a_wrong_index_is_repaired_with_its_kept_snapshots(tmp_path, archive):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, archive)
         service = Service(lake, nodes=1, indexers=0)
         assert is_refused(service) and is_refused(service, ref="rewritten")
@@ -59,7 +59,7 @@ def test_a_wrong_index_is_repaired_with_its_kept_snapshots(tmp_path, archive):
 
 
 def test_rows_that_an_earlier_release_swapped_are_put_right(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, Path(__file__).parent / "swapped/format-3.tar.gz")
         check(Service(lake, nodes=1), table, [*REQUESTS, BY_LOST_COLUMN])
         lake.lakepin("verify", TABLE)
@@ -67,7 +67,7 @@ def test_rows_that_an_earlier_release_swapped_are_put_right(tmp_path):
 
 def test_a_tag_keeps_a_dropped_column_that_only_its_version_had(tmp_path):
     """Before format 4, an alter after the drop left such a column out of the definition."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVES[-1])
         field, kept = table.schema().find_field("to_bin"), table.snapshot_by_name("rewritten")
         rows = live_rows(table, kept.snapshot_id)
@@ -82,7 +82,7 @@ def test_a_tag_keeps_a_dropped_column_that_only_its_version_had(tmp_path):
 
 
 def test_commits_during_the_rebuild_are_served_after_it(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVES[-1])
         rows = live_rows(table)
         # The rebuild cannot end without this file, and no commit needs it.
@@ -103,7 +103,7 @@ def test_commits_during_the_rebuild_are_served_after_it(tmp_path):
 
 
 def test_an_alter_that_cannot_be_built_is_reported_and_can_be_called_off(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVES[-1])
         row = trips()[:1].append_column("huge", pa.array([[1.0] * 70_000], pa.list_(pa.float32())))
         with table.update_schema() as schema:
@@ -119,7 +119,7 @@ def test_an_alter_that_cannot_be_built_is_reported_and_can_be_called_off(tmp_pat
 
 
 def test_the_upgrade_is_not_done_while_a_kept_snapshot_waits(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         table = restore(lake, ARCHIVES[-1])
         path_of(lake, table.snapshot_by_name("rewritten").manifest_list).unlink()
         Service(lake, nodes=0)
@@ -128,7 +128,7 @@ def test_the_upgrade_is_not_done_while_a_kept_snapshot_waits(tmp_path):
 
 
 def write_archive(path):
-    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(folder, commits=True) as lake:
         service, rows = Service(lake, nodes=1), trips(NOTES)
         table = lake.create_table(TABLE, rows)
         service.index(table, *TRIP_INDEX)

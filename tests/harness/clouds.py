@@ -71,7 +71,7 @@ def glue_lake(folder, endpoint):
         "glue.secret-access-key": SECRET_KEY,
     }
     variables = {"AWS_ENDPOINT_URL_GLUE": endpoint}
-    lake = Lake(folder, catalog_uri="glue://", settings=settings, variables=variables)
+    lake = Lake(folder, catalog_uri="glue://", settings=settings, variables=variables, commits=True)
     lake.accept("late-commits")
     return lake
 
@@ -157,7 +157,13 @@ def azure_lake(folder, connection):
         "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO",
     }
     variables = {"AZURE_STORAGE_CONNECTION_STRING": connection}
-    return Lake(folder, warehouse=f"{AZURE_LAKE}/tables", settings=settings, variables=variables)
+    return Lake(
+        folder,
+        warehouse=f"{AZURE_LAKE}/tables",
+        settings=settings,
+        variables=variables,
+        commits=True,
+    )
 
 
 @contextmanager
@@ -189,7 +195,13 @@ def hive_lake(folder, uri):
     """A `Lake` whose catalog is the metastore at `uri`."""
     settings = {"hive.hive2-compatible": "true", "lock-check-min-wait-time": "0.05"}
     # The metastore makes a table's folder itself, and these jars hold no client for S3.
-    return Lake(folder, catalog_uri=uri, settings=settings, warehouse=f"file://{folder}/tables")
+    return Lake(
+        folder,
+        catalog_uri=uri,
+        settings=settings,
+        warehouse=f"file://{folder}/tables",
+        commits=True,
+    )
 
 
 @contextmanager

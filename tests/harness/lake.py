@@ -39,7 +39,7 @@ class Lake(Processes):
 
     `endpoint` names another S3 server with a bucket `lake`, and `warehouse` another location.
     `settings` are added to PyIceberg's, and `variables` to lakepin's environment.
-    While `commits` is true, `index create` consents to commits, which by default it does not.
+    As for users, `index create` consents to commits only while `commits` is true.
     """
 
     def __init__(
@@ -51,7 +51,7 @@ class Lake(Processes):
         warehouse="s3://lake/tables",
         settings=None,
         variables=None,
-        commits=True,
+        commits=False,
     ):
         ours = ("AWS_", "AZURE_", "GOOGLE_", "LAKEPIN_")
         inherited = {name: text for name, text in os.environ.items() if not name.startswith(ours)}

@@ -23,7 +23,11 @@ SEED = os.environ.get("LAKEPIN_TEST_SEED", "1")
 
 @pytest.mark.parametrize("catalog", ["postgres", "rest"])
 def test_the_main_job_goes_on_through_upheavals(tmp_path, catalog, report_figure):
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake, ExitStack() as servers:
+    with (
+        postgres() as uri,
+        Lake(tmp_path, catalog_uri=uri, commits=True) as lake,
+        ExitStack() as servers,
+    ):
         lake.create_table(NAME, frames(0, 0))
         if catalog == "rest":
             servers.enter_context(behind_rest(lake))

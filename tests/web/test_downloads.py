@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 from pyiceberg.types import BinaryType
 from web.steps import PIXEL, button, download, shown_ids, values, visit
 
+CONSENTS = True
 ROWS = 1200
 ODD = {
     "real": [1.0, -0.0, 1e21, 1e-7, float("nan"), None],

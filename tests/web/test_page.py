@@ -18,6 +18,7 @@ from playwright.sync_api import expect
 from pyiceberg.types import StringType
 from web.steps import PIXEL, button, copied, download, expect_hits, shown_ids, values, visit
 
+CONSENTS = True
 MARKUP = '<img src=x onerror="alert(1)"><b>Bold</b> cup'
 ODD_ID = 2**63 - 1
 

@@ -12,6 +12,7 @@ from harness.processes import Processes
 from playwright.sync_api import expect
 from web.steps import PIXEL, button, copied, expect_hits, values, visit
 
+CONSENTS = True
 PASTE_LARGE_PICTURE = """async (box) => {
     const canvas = new OffscreenCanvas(2000, 1000), noise = new ImageData(2000, 1000);
     noise.data.forEach((_, at) => (noise.data[at] = Math.random() * 256));

@@ -13,6 +13,8 @@ from playwright.sync_api import expect
 from pyiceberg.types import StringType
 from web.steps import button, copied, download, expect_hits, shown_ids, values, visit
 
+CONSENTS = True
+
 
 def hold(page, marker):
     """The searches that hold `marker`, which wait until they are continued."""
