@@ -8,6 +8,7 @@ import requests
 from harness import FRAME_INDEX, Oracle, Service, eventually, frames
 from harness.service import answer_of
 
+CONSENTS = True
 VALUES = {"values": np.random.default_rng(1).normal(size=32).tolist()}
 LIKE = {"like": "frame_id = 12345"}
 RESTRICTIONS = {

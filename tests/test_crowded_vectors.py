@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 from harness import vectors
 
+CONSENTS = True
 QUERIES = 20
 # A miss among small crowds is rare and costs most of an answer.
 SMALL_CROWD_QUERIES = 300

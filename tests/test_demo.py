@@ -10,7 +10,24 @@ from pathlib import Path
 
 import requests
 from harness import LAKEPIN, eventually, free_ports
-from harness.processes import Processes
+from harness.processes import REPOSITORY, Processes
+
+
+def first_command():
+    """What the README's first command runs. A release build would take too long, so this chooses
+    the program as `cargo run` does, from what cargo says of the workspace."""
+    line = re.search(r"```sh\n(.*)", (REPOSITORY / "README.md").read_text())[1]
+    words = shlex.split(line, comments=True)
+    assert words[:4] == ["cargo", "run", "--release", "--"]
+    describe = ["cargo", "metadata", "--no-deps", "--offline", "--format-version=1"]
+    workspace = json.loads(subprocess.check_output(describe, cwd=REPOSITORY))
+    members = workspace["workspace_default_members"]
+    packages = [it for it in workspace["packages"] if it["id"] in members]
+    targets = [target for it in packages for target in it["targets"]]
+    programs = [it["name"] for it in targets if "bin" in it["kind"]]
+    defaults = [it["default_run"] for it in packages if it["default_run"]]
+    assert (defaults if len(defaults) == 1 else programs) == ["lakepin"]
+    return [LAKEPIN, *words[4:]]
 
 
 def test_the_demo_answers_keeps_ingesting_and_leaves_nothing(tmp_path):
@@ -24,7 +41,7 @@ def test_the_demo_answers_keeps_ingesting_and_leaves_nothing(tmp_path):
     }
     others = {name: text for name, text in os.environ.items() if "proxy" not in name.lower()}
     with Processes(tmp_path, others | variables) as processes:
-        demo = processes.start("demo", [LAKEPIN, "demo", "--rows=20000"])
+        demo = processes.start("demo", [*first_command(), "--rows=20000"])
         log = tmp_path / "demo.log"
         eventually(lambda: "Ctrl-C" in log.read_text() or demo.poll() is not None, timeout=300)
         printed = log.read_text()

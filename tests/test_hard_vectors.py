@@ -8,6 +8,7 @@ import pytest
 from harness import Service, eventually, vectors
 from harness.recall import Ask, ExactSearch, unit
 
+CONSENTS = True
 pytestmark = pytest.mark.apart
 ROWS, DIMENSIONS, EPISODE_FRAMES = 150_000, 128, 150
 IDS = np.arange(ROWS)

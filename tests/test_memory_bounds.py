@@ -24,7 +24,7 @@ ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
 @pytest.fixture
 def service(tmp_path):
     """A new node and a new lake, so that the peak of memory is one test's."""
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         yield Service(lake, nodes=1, memory="16MiB", disk="64MiB")
 
 
@@ -265,7 +265,7 @@ def test_a_huge_page_of_short_texts_is_cached_in_bounded_memory(tmp_path):
     logs = [f"{row} {'the cup slipped ' * 60}" for row in range(120_000)]
     rows = pa.table({"id": range(len(logs)), "log": logs})
     one_page = {"use_dictionary": False, "data_page_size": 1 << 30, "max_rows_per_page": 1 << 30}
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, commits=True) as lake:
         service = Service(lake, nodes=1, memory="16MiB")
         table = table_of_one_file(lake, rows, **one_page)
         before = peak_mib(service)

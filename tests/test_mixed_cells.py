@@ -6,6 +6,7 @@ import pytest
 from harness import eventually, vectors
 from harness.recall import Ask, ExactSearch
 
+CONSENTS = True
 pytestmark = pytest.mark.apart
 ROWS, DIMENSIONS, CLIP_FRAMES, QUERIES = 200_000, 128, 10, 20
 # Few segments rank their own cells, and many go through the directory.

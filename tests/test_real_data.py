@@ -12,6 +12,7 @@ from harness import Oracle, outside_data, words
 from harness.oracle import CLOSE
 from harness.outside import CACHE
 
+CONSENTS = True
 QUERIES_A_KIND = 100
 FILTER_COLUMNS = "id,episode_id,step,kind,split,task_type,scene,room_type,object,receptacle,action"
 # Prompts that no row holds, many of them far from every row.

@@ -10,6 +10,7 @@ from harness import Oracle, outside_data, vectors
 from harness.clips import AllClips
 from harness.recall import Ask, ExactSearch, unit
 
+CONSENTS = True
 QUERIES_A_KIND = 60
 METRICS = ["cosine", "l2", "dot"]
 # The frames of every tenth clip stay out of the table, and serve as new frames.

@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 from harness import eventually, vectors
 
+CONSENTS = True
 EPISODES, FRAMES, DIMENSIONS = 8000, 100, 128
 
 

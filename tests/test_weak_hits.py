@@ -5,6 +5,7 @@ import pyarrow as pa
 from harness import eventually, vectors
 from harness.recall import Ask, ExactSearch, unit
 
+CONSENTS = True
 FRAMES, DIMENSIONS = 200, 128
 
 

@@ -23,6 +23,8 @@ The later pages that ask for `explain` are a kind of only about 28 pages.
 **Fix.** A page now answers for the rows by which it raises the number missing from the whole ranking so far. It weighs as much as its hits, up to ten, and the sums are fractions.
 For first pages of ten hits or more, the rule is the same as before. Shorter pages are also judged together, as a kind of their own. That is stricter than before, when all pages of one hit could have been wrong, since they are a thirtieth of each kind.
 
+That left too few pages of one hit to judge, so the large table's history now asks for more ([B661](B661-eased-fault-tests.md)).
+
 A failed history now says in one line what was broken, by which request, and which pages missed most.
 
 **Twins.** `audit` judges only first pages of ten hits, `promises` counts hits, and `check_queries` keeps limits apart and asks more when in doubt.

@@ -16,4 +16,6 @@ So that indexer had to read the table, commit and publish within 0.5 s, and set 
 **Fix.** The last write is an append, whose parent needs no pin. It is there only to let pins go on REST, and the writers' overwrites come before it as they did. No limit has changed.
 The product is right: the flag is hidden, and the real hold leaves 65 s for those steps.
 
+**That eased the test,** since no pin was released after an overwrite any more. [B661](B661-eased-fault-tests.md) has put the overwrite back.
+
 **Twins.** About thirty other tests have a hold of 1 to 3 s, and were left as they are. Each that overwrites with commits on needs one try that fits in half of it.

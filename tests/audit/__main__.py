@@ -28,10 +28,21 @@ def record_remote(folder, settings):
     uri, store = settings.catalog, settings.store
     catalog = load_catalog("default", uri=uri, warehouse="s3://lake/tables", **s3_settings(store))
     catalog.commit_table = patient(catalog.commit_table)
-    writer = table.Writer(catalog, folder, settings.rows, settings.seed)
-    flags = [f"--catalog={uri}", f"--max-segment-rows={settings.rows // 40}", "--wait"]
-    command = [LAKEPIN, "index", "create", table.NAME, "--commits", *table.INDEX, *flags]
-    subprocess.run(command, env=os.environ | aws_variables(store), check=True)
+
+    def lakepin(*arguments):
+        command = [LAKEPIN, *arguments, f"--catalog={uri}"]
+        return subprocess.run(command, env=os.environ | aws_variables(store))
+
+    def keep():
+        return lakepin("keep", table.NAME, table.TAG).returncode == 0
+
+    writer = table.Writer(catalog, folder, settings.rows, settings.seed, settings.commits, keep)
+    flags = [
+        f"--max-segment-rows={settings.rows // 40}",
+        "--wait",
+        *["--commits"] * settings.commits,
+    ]
+    lakepin("index", "create", table.NAME, *table.INDEX, *flags).check_returncode()
     nodes, token = settings.nodes.split(","), os.environ.get("LAKEPIN_TOKEN")
     asyncio.run(load.record(folder, nodes, writer, settings, token))
 
@@ -47,6 +58,7 @@ if __name__ == "__main__":
     parser.add_argument("--nodes", help="the query nodes' URLs, with commas")
     parser.add_argument("--store", help="their S3 endpoint, which has a bucket `lake`")
     parser.add_argument("--catalog", help="their catalog, as PyIceberg spells it")
+    parser.add_argument("--commits", action="store_true", help="consent to lakepin's commits")
     for name, default in dict(rows=300_000, seconds=240, rate=80, seed=1, checkers=6).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     settings = parser.parse_args()

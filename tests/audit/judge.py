@@ -8,7 +8,7 @@ import numpy as np
 
 from .ranking import DISTANCE_ERROR, SCORE_ERROR, Ranking
 from .scan import Scan
-from .table import VECTORS
+from .table import TAG, VECTORS
 
 FRESH_SECONDS, CURSOR_SECONDS, LATE_SECONDS, RECALL_SAMPLE = 60, 70, 2, 30
 # Of all requests. A refusal breaks few promises, so a record of little else would prove nothing.
@@ -56,7 +56,7 @@ class Judge:
         states = self.during(exchange["sent"] - FRESH_SECONDS, exchange["done"])
         if "exact" in wanted:
             return {wanted["exact"]}
-        ids = {state["tag" if "ref" in wanted else "head"] for state in states}
+        ids = {state["refs"][wanted.get("ref", "main")] for state in states}
         return {id for id in ids if self.descends(id, wanted.get("at_least", id))}
 
     def query(self, query):
@@ -92,11 +92,15 @@ class Judge:
         wanted, reasons = request.get("snapshot", {}), set()
         states = self.during(exchange["sent"] - FRESH_SECONDS, exchange["done"])
         if pages:
-            # The index pins recent heads. Older snapshots are the lake's to keep.
+            # With commits, the index pins recent heads. Other snapshots are the lake's to keep.
             is_gone = pages[0]["answer"]["snapshot"]["id"] not in states[-1]["retained"]
             is_old = exchange["done"] > pages[0]["sent"] + CURSOR_SECONDS
-            if is_old or (is_gone and wanted.keys() & {"exact", "ref"}):
+            is_pinned = states[-1]["commits"] and not wanted.keys() & {"exact", "ref"}
+            if is_old or (is_gone and not is_pinned):
                 reasons.add("snapshot_expired")
+        elif wanted.get("ref") == TAG:
+            if not all(it["is_kept"] for it in self.during(exchange["sent"], exchange["done"])):
+                reasons.add("not_found")
         elif "at_least" in wanted:
             known = [s for s in states if s["seen"] >= self.snapshots[wanted["at_least"]]["seen"]]
             if not all(self.descends(state["head"], wanted["at_least"]) for state in known):

@@ -8,11 +8,12 @@ from datetime import datetime, timedelta
 
 import aiohttp
 
-from .table import EPISODE_ROWS, NAME, TAG, VECTORS, WORDS, centre
+from .table import BRANCH, EPISODE_ROWS, NAME, TAG, VECTORS, WORDS, centre
 
 # A cursor is promised to last 70 s.
 PAUSES, RECOVERY_SECONDS = [0] * 12 + [1, 5, 30, 62], 180
 RANKINGS = ["like", "like", "near", "far", "exact", "fusion", "text", "text", "order", "plain"]
+REFS = [{"ref": TAG}, {"ref": BRANCH}]
 
 
 def some_filter(rng, frames):
@@ -53,7 +54,7 @@ def some_query(rng, writer):
         "text": (1 if ranking in ("text", "fusion") else 0.3, some_text(rng)),
         "limit": (0.2, rng.choice([0, 1, 3, 30, 30, 150] * 5 + [2000])),
         "select": (0.4, rng.choice([[], ["stamp"], ["pose", "tags", "captured_at"], ["*"]])),
-        "snapshot": (0.4, rng.choice([{"at_least": recent}, {"exact": recent}, {"ref": TAG}])),
+        "snapshot": (0.53, rng.choice([{"at_least": recent}, {"exact": recent}, *REFS])),
         "deadline_ms": (0.3, rng.choice([50, 300, 1000, 20_000])),
         "distinct_by": (0.1, rng.choice(["episode_id", "episode_id", "model"])),
         "facets": (0.1, rng.sample(["model", "reviewed"], rng.randint(1, 2))),
@@ -110,8 +111,10 @@ class Load:
         print(json.dumps({"kind": "settled", "exchanges": exchanges}), file=self.log)
 
     async def settle(self):
-        """Every node serves the head, and every retained snapshot is whole."""
-        wanted = [(node, {"at_least": self.writer.head}) for node in self.nodes]
+        """Every node serves the head and the names, and every retained snapshot is whole."""
+        await asyncio.to_thread(self.writer.await_keeping, RECOVERY_SECONDS)
+        choices = [{"at_least": self.writer.head}, *REFS]
+        wanted = [(node, choice) for choice in choices for node in self.nodes]
         for turn, snapshot in enumerate(self.writer.retained):
             wanted.append((self.nodes[turn % len(self.nodes)], {"exact": snapshot}))
         await asyncio.gather(*(self.insist(*pair) for pair in wanted))

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import Lake, Service
 
 from .load import record
-from .table import INDEX, Writer
+from .table import INDEX, NAME, TAG, Writer
 
 STORE_FAULTS = ["unavailable", "stall", "reset", "lost_reply", "cut_short"]
 
@@ -42,8 +42,13 @@ def inflict(service, rng, over, longest):
 
 
 def run(folder, settings):
-    with Lake(folder / "lake") as lake, ThreadPoolExecutor() as threads:
-        writer, over = Writer(lake.catalog, folder, settings.rows, settings.seed), threading.Event()
+    with Lake(folder / "lake", commits=settings.commits) as lake, ThreadPoolExecutor() as threads:
+
+        def keep():
+            return lake.lakepin("keep", NAME, TAG, check=False).returncode == 0
+
+        writer = Writer(lake.catalog, folder, settings.rows, settings.seed, settings.commits, keep)
+        over = threading.Event()
         # The caches of all nodes together hold about a third of the index.
         size = f"{settings.rows // 40}KiB"
         service = Service(lake, 4, 2, size, size, AWS_ACCESS_KEY_ID="service", LAKEPIN_THREADS="2")

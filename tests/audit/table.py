@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +13,8 @@ from changes import writer as engine
 
 from .scan import DATA, POSITIONS, live_positions
 
-NAME, TAG, EPISODE_ROWS, RETAINED_SECONDS = "audit.frames", "kept", 50, 30
+NAME, TAG, BRANCH = "audit.frames", "kept", "marked"
+EPISODE_ROWS, RETAINED_SECONDS = 50, 30
 VECTORS = {"embedding": 64, "pose": 12, "action": 8}
 INDEX = [
     *(f"--vector={column}" for column in VECTORS),
@@ -61,9 +63,14 @@ def draw(numbers, frames):
 
 
 class Writer:
-    """The table's only writer. Its changes may fail, so it trusts only what it reads back."""
+    """The table's only writer. Its changes may fail, so it trusts only what it reads back.
 
-    def __init__(self, catalog, folder, rows, seed):
+    `keep` runs the command that keeps the tag, and tells whether it has succeeded.
+    """
+
+    def __init__(self, catalog, folder, rows, seed, commits, keep):
+        self.commits, self.keep = commits, keep
+        self.operator, self.keeping = ThreadPoolExecutor(1), None
         self.archive, self.log = folder / "archive", (folder / "states.jsonl").open("w", 1)
         self.archive.mkdir(parents=True)
         self.random, self.numbers = random.Random(seed), np.random.default_rng(seed)
@@ -71,8 +78,23 @@ class Writer:
         catalog.create_namespace_if_not_exists(NAME.split(".")[0])
         self.table = catalog.create_table(NAME, draw(self.numbers, np.arange(100)).schema)
         engine.commit(self.table, [f for _ in range(25) for f in self.new_file(self.file_rows)])
-        self.tag()
+        self.move_names()
         self.observe("create", time.time())
+
+    def is_kept(self):
+        return bool(self.keeping and self.keeping.done() and self.keeping.result())
+
+    def go_on_keeping(self):
+        """A moved tag must be kept anew. The table goes on changing meanwhile."""
+        if not self.keeping or (self.keeping.done() and not self.keeping.result()):
+            self.keeping = self.operator.submit(self.keep)
+
+    def await_keeping(self, seconds):
+        until = time.time() + seconds
+        while not (self.is_kept() and self.observe("keep", time.time())):
+            assert time.time() < until, "the tag cannot be kept"
+            self.go_on_keeping()
+            time.sleep(0.5)
 
     def change(self):
         shares = {self.append: 8, self.delete: 3, self.relabel: 4, self.upsert: 2, self.drop: 0.5}
@@ -85,9 +107,11 @@ class Writer:
             name += f" failed: {error!r}"
         while not self.observe(name, began):
             time.sleep(0.5)
+        self.go_on_keeping()
 
     def observe(self, change, began):
         """Notes a state that began between `began` and now. False if it cannot be read yet."""
+        is_kept = self.is_kept()
         try:
             snapshot = self.table.refresh().current_snapshot()
             head = str(snapshot.snapshot_id)
@@ -99,7 +123,8 @@ class Writer:
         state = {"change": change, "began": began, "seen": time.time(), "head": head}
         state |= {"parent": str(snapshot.parent_snapshot_id), "files": self.files[head]}
         state |= {"sequence_number": snapshot.sequence_number, "ms": snapshot.timestamp_ms}
-        state |= {"retained": list(self.retained), "tag": str(self.table.refs()[TAG].snapshot_id)}
+        state |= {"retained": list(self.retained), "is_kept": is_kept, "commits": self.commits}
+        state["refs"] = {name: str(ref.snapshot_id) for name, ref in self.table.refs().items()}
         print(json.dumps(state), file=self.log)
         return True
 
@@ -167,9 +192,13 @@ class Writer:
         self.compact(count=1, keep=0)
 
     def tag(self):
-        """Moves a name to the head. It is a branch, since a moved tag must be kept anew."""
-        head = self.table.metadata.current_snapshot_id
-        self.table.manage_snapshots().create_branch(head, TAG).commit()
+        self.keeping.result()
+        self.keeping = None
+        self.move_names()
+
+    def move_names(self):
+        head = self.table.refresh().metadata.current_snapshot_id
+        self.table.manage_snapshots().create_branch(head, BRANCH).create_tag(head, TAG).commit()
 
     def roll_back(self):
         if parent := self.table.current_snapshot().parent_snapshot_id:

@@ -8,23 +8,38 @@ import pytest
 
 from audit import local
 from audit.judge import Judge, summarise
+from audit.table import TAG
 
 pytestmark = pytest.mark.own_cores(4)
 
 
-@pytest.fixture(scope="module")
-def judge(module_folder):
-    local.run(module_folder, SimpleNamespace(rows=4000, seconds=12, rate=40, seed=1))
-    return Judge(module_folder)
+@pytest.fixture(scope="module", params=[False, True], ids=["no commits", "commits"])
+def folder(module_folder, request):
+    folder = module_folder / f"commits-{request.param}"
+    settings = SimpleNamespace(rows=4000, seconds=12, rate=40, seed=1, commits=request.param)
+    local.run(folder, settings)
+    return folder
 
 
 @pytest.fixture(scope="module")
-def queries(module_folder, judge):
-    return [json.loads(line) for line in (module_folder / "queries.jsonl").open()]
+def judge(folder):
+    return Judge(folder)
+
+
+@pytest.fixture(scope="module")
+def queries(folder):
+    return [json.loads(line) for line in (folder / "queries.jsonl").open()]
 
 
 def test_a_short_run_keeps_every_promise(judge, queries):
     assert summarise((query["kind"], judge.query(query)) for query in queries)["violations"] == {}
+
+
+def test_a_kept_tag_may_not_be_refused(judge, queries):
+    exchanges = (query["exchanges"][-1] for query in reversed(queries))
+    last = next(it for it in exchanges if it["request"].get("snapshot") == {"ref": TAG})
+    refusal = last | {"status": 404, "answer": {"error": {"code": "not_found"}}}
+    assert judge.query({"kind": "plain", "exchanges": [refusal]})[1] == "an untrue not_found"
 
 
 def test_a_record_of_mostly_refusals_fails(judge, queries):

@@ -24,6 +24,7 @@ from .answers import (
 )
 from .choices import EXPORTS, STATUSES, UNPINNED_WORK_ENDED, Choices
 from .owed import WORTH_A_RETRY, Owed
+from .queries import SINGLE_HITS
 from .recall import PROMISED_HITS, Recall
 from .record import Timeline, read
 from .rig import SPAWN
@@ -161,7 +162,8 @@ class Checker:
         yield exchange["kind"]
         if "directory of cells" in self.ways(exchange):
             yield f"{exchange['kind']}, by the directory"
-        if len(exchange["answer"]["hits"]) < PROMISED_HITS:
+        is_single = exchange["kind"].endswith(SINGLE_HITS)
+        if len(exchange["answer"]["hits"]) < PROMISED_HITS and not is_single:
             yield "short pages"
 
     def ways(self, exchange):

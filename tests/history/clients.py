@@ -10,7 +10,7 @@ import uvloop
 
 from .features import Features, Moments
 from .owed import CURSOR_SECONDS, DEFAULT_DEADLINE_MS, WORTH_A_RETRY, deadline_of
-from .queries import Queries, next_page
+from .queries import SINGLE_HITS, Queries, next_page
 from .record import Log
 from .writer import KEPT
 
@@ -97,9 +97,10 @@ def parsed(body):
         return body.decode(errors="replace")
 
 
-async def load(folder, urls, seed, rate, total):
+async def load(folder, urls, seed, rate, total, single_share):
     queries, gaps = Queries(seed), random.Random(f"gaps {seed}")
     on_kept, features = Queries(f"kept {seed}"), Features(f"features {seed}")
+    singles = Queries(f"singles {seed}")
     others = [(features, FEATURE_SHARE), (Moments(f"moments {seed}"), MOMENT_SHARE)]
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         client, due, viewed = Client(folder, urls, seed, session), time.monotonic(), 0
@@ -120,6 +121,9 @@ async def load(folder, urls, seed, rate, total):
                     kind, request = on_kept.draw(view)
                     request["snapshot"] = {"ref": KEPT}
                     conversations.create_task(client.converse({"kind": kind, "request": request}))
+                if singles.random.random() < single_share:
+                    query = {"kind": SINGLE_HITS, "request": singles.single_hits(view)}
+                    conversations.create_task(client.converse(query, shares=(1, 0.5)))
                 for other, share in others:
                     if other.random.random() < share:
                         kind, request = other.draw(view)

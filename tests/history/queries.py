@@ -38,6 +38,8 @@ SHARES = {
 }
 # These are refused if a row that they name is gone.
 WITH_EXAMPLES = {"typical like", "several examples", "within"}
+# Such pages are too rare by chance for their recall to be judged, so some searches ask for them.
+SINGLE_HITS = "single hits"
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
@@ -71,6 +73,10 @@ class Queries:
         for query in queries:
             query.pop("snapshot", None)
         return kinds, {"queries": queries} | self.snapshot(view)
+
+    def single_hits(self, view):
+        kind = self.random.choice(["typical values", "near", "far", "filtered far"])
+        return self.of_kind(kind, view) | {"limit": 1}
 
     def export(self, view):
         """A request whose pages are all to be read. Its `limit` is the size of one."""
@@ -189,6 +195,8 @@ def next_page(exchange):
     earlier = exchange.get("earlier", named | {"sent": exchange["sent"], "hits": []})
     hits = earlier["hits"] + [[hit["file"], hit["position"]] for hit in answer["hits"]]
     ranked = "clips" if "clips" in request else "vectors"
+    if exchange["kind"].endswith(SINGLE_HITS):
+        ranked = SINGLE_HITS
     return {
         "kind": f"later page of {ranked}" if "vector" in request else "later page",
         "request": request | {"cursor": answer["next_cursor"]},

@@ -41,6 +41,8 @@ class Settings:
     until_clean_up: int = 0
     # The place in the list of the faults of 70 s at which their turns begin.
     first_long_fault: int = 0
+    # Further searches that are read one hit at a time, for each hundred queries.
+    single_hits: int = 0
 
 
 def record(folder, settings):
@@ -85,7 +87,7 @@ def index_objects(folder):
 def start_clients(rig, settings):
     rate = settings.queries / settings.seconds
     count = int(rate // RATE_PER_CLIENT) + 1
-    share = rate / count, -(-settings.queries // count)
+    share = rate / count, -(-settings.queries // count), settings.single_hits / 100
     seeds = [f"{settings.seed}-{client}" for client in range(count)]
     loads = [rig.spawn(clients.run, rig.folder, rig.search_urls, seed, *share) for seed in seeds]
     until = time.monotonic() + settings.seconds

@@ -32,8 +32,8 @@ from history.check import (
 from history.choices import NAMED_WORK_ENDED, PIN_SECONDS, Choices
 from history.features import Features, Moments
 from history.owed import RECOVERY_SECONDS
-from history.queries import as_of, next_page
-from history.recall import RECALL_SAMPLE
+from history.queries import SINGLE_HITS, as_of, next_page
+from history.recall import PROMISED_HITS, RECALL_SAMPLE
 from history.rig import FULL_HOLD_SECONDS
 from history.run import Settings, record
 from history.writer import DIMENSIONS
@@ -68,12 +68,14 @@ def test_a_short_run_keeps_every_promise(checker, exchanges):
 @pytest.mark.own_cores(12)
 def test_a_large_table_keeps_them_through_the_directories_and_quick_expiry(tmp_path):
     expiry = {"hold_seconds": FULL_HOLD_SECONDS, "retained_seconds": 0}
-    record(tmp_path, Settings(seed=2, seconds=60, queries=2400, rows=160_000, **expiry))
+    load = {"queries": 2400, "single_hits": 10}
+    record(tmp_path, Settings(seed=2, seconds=60, rows=160_000, **load, **expiry))
     report = check(tmp_path, processes=4)
     assert not report.unknown(), str(report)
     ways = {"directory of cells", "BM25 in runs", "page after a compaction and its expiry"}
     assert report.ways.keys() >= ways | {"in a batch", "max_distance", "as_of"}
     assert report.kinds.keys() >= {"several examples", "export", "repeat", *FEATURES}
+    assert report.recalls[f"later page of {SINGLE_HITS}"].sought >= RECALL_SAMPLE * PROMISED_HITS
 
 
 class Plot:

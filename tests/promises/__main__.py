@@ -4,6 +4,7 @@ import argparse
 import multiprocessing
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -29,6 +30,7 @@ def main():
             product(options.catalogs, options.troubles), options.seed
         )
     ]
+    runs += [replace(it, commits=False) for it in runs if it.trouble == "faults"]
     with ProcessPoolExecutor(options.at_once, multiprocessing.get_context("spawn")) as pool:
         passed = list(pool.map(partial(run_and_check, options.folder.resolve()), runs))
     return not all(passed)

@@ -11,7 +11,8 @@ from .recorder.run import record
 
 
 def run_and_check(parent, settings):
-    folder = parent / f"{settings.catalog}-{settings.trouble}-{settings.seed}"
+    mode = "" if settings.commits else "-without-commits"
+    folder = parent / f"{settings.catalog}-{settings.trouble}-{settings.seed}{mode}"
     if not folder.exists():
         record(folder, settings)
     verdict, events = judge(folder, processes=3), list(read(folder / "events.zst"))

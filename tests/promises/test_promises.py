@@ -10,10 +10,11 @@ from promises.recorder.asking import SHARES
 from promises.recorder.run import Settings, record
 
 
-@pytest.fixture(scope="module")
-def folder(module_folder):
-    record(module_folder, Settings())
-    return module_folder
+@pytest.fixture(scope="module", params=[False, True], ids=["no commits", "commits"])
+def folder(module_folder, request):
+    folder = module_folder / f"commits-{request.param}"
+    record(folder, Settings(commits=request.param))
+    return folder
 
 
 @pytest.fixture(scope="module")

@@ -80,9 +80,13 @@ class Run:
     def ask_after_clean_up(self):
         """Neither a cache nor an indexer may make up for a file that the index has lost."""
         self.end_indexers()
-        # On REST, pins go only soon after a commit. One that needed a pin itself could be served
-        # only within half a hold of setting that, which a busy machine may never manage.
-        self.table.append()
+        # On REST, pins go only soon after a commit.
+        self.table.write(self.rng)
+        # To serve that takes up to half a hold, so a short one can only follow.
+        self.service.start_indexer(0)
+        self.await_service(self.table)
+        self.service.indexers[0].terminate()
+        self.service.indexers[0].wait()
         self.service.start_indexer(0, LAKEPIN_HOLD_SECONDS="1")
         eventually(lambda: pins(self.table.load()) == {self.table.heads.last})
         writer.expire(self.table.load())

@@ -11,7 +11,6 @@ import pyarrow as pa
 from changes import catalogs, writer
 from harness import frames
 from pyiceberg.exceptions import CommitFailedException
-from pyiceberg.table.snapshots import Operation
 from pyiceberg.table.update import AssertRefSnapshotId
 
 FILE_ROWS, MOST_FILES, MOST_ROWS = 100, 12, 2000
@@ -90,20 +89,13 @@ class Table:
 
     def write(self, rng):
         """Appends, deletes or compacts. It does nothing if it loses its race."""
-        self._commit(lambda files: self._change(files, rng), Operation.OVERWRITE)
-
-    def append(self):
-        """Says that it only appends, so its parent needs no pin."""
-        self._commit(lambda _: ([], [self._new_rows()]), Operation.APPEND)
-
-    def _commit(self, change, operation):
         table = self.load()
         parent = table.metadata.current_snapshot_id
         with self._noting:
             files = sorted(self.ledger.files_of[parent])
-        removed, added = change(files)
+        removed, added = self._change(files, rng)
         added = [self._file(table, rows) for rows in added]
-        updates = writer.new_head(table, added, removed, operation)
+        updates = writer.new_head(table, added, removed)
         unmoved = AssertRefSnapshotId(ref="main", snapshot_id=parent)
         with suppress(CommitFailedException), self._moving_head() as moved_to:
             table.catalog.commit_table(table, (unmoved,), updates)

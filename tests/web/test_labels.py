@@ -9,6 +9,7 @@ from changes import writer
 from playwright.sync_api import expect
 from web.steps import button, copied, shown_ids, visit
 
+CONSENTS = True
 SLIPPED = "frame_id IN (SELECT frame_id FROM robots.labels)"
 
 

@@ -48,6 +48,7 @@ def lakepin_changes_only_what_is_its_own(record):
 
     for before, change in record.changes:
         if change["who"] == "lakepin":
+            require(record.has_consent, Promise.HARMLESS, "a commit without the consent", change)
             span = change["start"], change["end"]
             commands = record.during("keep", *span) + record.during("release", *span)
             old, new = foreign_part(before, commands), foreign_part(change["state"], commands)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from .contents import DISTANCE_ERROR, check_pages
 from .mined import check_mined
 from .promises import Broken, Promise, require
-from .refusals import check_end_of_cursor, check_refusal, is_final
+from .refusals import check_end_of_cursor, check_refusal, has_lost_a_head, is_final
 from .truth import Truth
 from .versions import choices_of, definition_shown
 
@@ -83,6 +83,9 @@ class Judge:
     def _check_error(self, request, error):
         if self._is_final(self.first, error):
             choices = self._choices(request)
+            has_ended = self.kind in ("mine", "batch") and error["code"] == "snapshot_expired"
+            if has_ended and any(has_lost_a_head(it, it.received) for it in choices):
+                return
             self._note_definition(choices[0], check_refusal(choices, request, error))
 
     def _check_answers(self, request, answers):

@@ -27,6 +27,10 @@ class Record:
         for change in self.events["catalog"]:
             self._follow(change)
 
+    @property
+    def has_consent(self):
+        return self.events["settings"][0]["commits"]
+
     def spans_of(self, name, start, end):
         return [it for it in self.spans[name] if it.start <= end and start <= it.end]
 

@@ -121,6 +121,13 @@ def lacks_example(choice, request):
     return ids and any(len(scan.rows.filter(usable)) < len(ids) for scan in scans)
 
 
+def has_lost_a_head(choice, until):
+    """Without commits, work ends with its snapshot, which may be any that was a recent head."""
+    heads = {it["head"] for it in choice.recent_states()}
+    states = choice.record.states(choice.name, until, until)
+    return not choice.record.has_consent and any(heads - it["snapshots"].keys() for it in states)
+
+
 def check_end_of_cursor(choices, snapshot, page):
     """`choices` and `snapshot` are those of the first page."""
     error, main = page["answer"]["error"], choices[0]
@@ -140,7 +147,9 @@ def check_end_of_cursor(choices, snapshot, page):
         snapshot not in it["snapshots"]
         for it in record.states(main.name, main.sent, page["received"])
     )
-    if has_expired and undoings & {"replace", "restore"}:
+    if has_expired and (undoings & {"replace", "restore"} or not record.has_consent):
+        return
+    if any(has_lost_a_head(side, page["received"]) for side in choices[1:]):
         return
     is_owed = page["received"] < main.sent + CURSOR_SECONDS
     require(not is_owed or record.during("index lost", *since), Promise.CURSOR, error)

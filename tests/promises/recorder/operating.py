@@ -20,10 +20,11 @@ class Stuck(Exception):
 class Operator:
     """`tags` has every name that was ever kept, and `kept` those that were not released."""
 
-    def __init__(self, rig, writers, faults, segment_rows):
+    def __init__(self, rig, writers, faults, segment_rows, commits):
         self.rig, self.writers, self.faults, self.segment_rows = rig, writers, faults, segment_rows
         self.definition, self.tags, self.kept = FIRST_DEFINITION, [], []
         self.has_copy, self.gives_up_at = False, math.inf
+        self.consent = ["--commits"] * commits
 
     def insist(self, what, attempt):
         with self.rig.noting("wait", what=what, succeeded=False) as noted:
@@ -34,7 +35,7 @@ class Operator:
             noted["succeeded"] = True
 
     def create_indexes(self):
-        self._command("index", "create", LABELS, "--commits", "--filter=episode_id,grasp")
+        self._command("index", "create", LABELS, *self.consent, "--filter=episode_id,grasp")
         self._create(self.writers.name, self.definition)
 
     def alter(self, rng):
@@ -43,7 +44,9 @@ class Operator:
                 rng.choice([self.keep, self.tag_with_spark])(rng)
 
     def keep(self, rng):
-        """The head, or the newest indexed snapshot."""
+        """The head, or the newest indexed snapshot. Without commits, only an engine sets a tag."""
+        if not self.consent:
+            return self.tag_with_spark(rng)
         with self._keeping(rng, by_engine=False) as (name, tag, asked):
 
             def attempt():
@@ -87,7 +90,7 @@ class Operator:
     def _create(self, name, definition):
         with self.rig.noting("definition", name=name, definition=definition, is_first=True):
             size = f"--max-segment-rows={self.segment_rows}"
-            self._command("index", "create", name, "--commits", *flags_of(definition), size)
+            self._command("index", "create", name, *self.consent, *flags_of(definition), size)
             self._await_definition(name, definition)
 
     @contextmanager
@@ -148,7 +151,8 @@ class Operator:
         name = self.writers.name
 
         def is_gone():
-            self.rig.lakepin("keep", name, tag, "--release")
+            if self.rig.lakepin("keep", name, tag, "--release") and not self.consent:
+                self.writers.run("operator", "sql", f"ALTER TABLE {name} DROP TAG `{tag}`")
             return tag not in self._refs(name)
 
         with self.rig.noting("release", tag=tag):

@@ -37,6 +37,8 @@ class Settings:
     rows: int = 3000
     nodes: int = 3
     format_version: int = 2
+    # Without the consent, the trouble must be `faults`.
+    commits: bool = True
 
 
 def record(folder, settings):
@@ -57,7 +59,8 @@ class Run:
         self.rig, self.settings, self.rng = rig, settings, Random(str(settings))
         self.writers, self.clients = Writers(rig, settings.rows), Clients(rig)
         self.faults = faults.Faults(rig)
-        self.operator = Upheaver(rig, self.writers, self.faults, max(settings.rows // 16, 500))
+        segment_rows = max(settings.rows // 16, 500)
+        self.operator = Upheaver(rig, self.writers, self.faults, segment_rows, settings.commits)
         self.asker = Asker(self.operator, Random(self.rng.random()))
 
     def prepare(self):

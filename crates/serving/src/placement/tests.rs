@@ -74,16 +74,35 @@ fn growth_moves_items_seldom_and_fewer_than_it_adds() {
     assert!(moved.iter().sum::<usize>() < 2 * 200);
 }
 
+fn check_shares_moved(before: &Arc<Members>, after: &Arc<Members>, items: u64, most_shares: f64) {
+    let moved = (0..20).map(|salt| {
+        let items = equal_items(salt, items);
+        new_copies(&place(before, &items), &place(after, &items))
+    });
+    let nodes = before.nodes().len();
+    let shares = (moved.sum::<usize>() * nodes) as f64 / (20 * 2 * items) as f64;
+    assert!(shares <= most_shares, "{shares} shares moved on {nodes} nodes");
+}
+
 /// Another node changes half of its side.
 #[test]
 fn a_node_that_leaves_moves_about_one_and_a_half_shares() {
     for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 2.1), (10, 2000, 1.6)] {
-        let moved = (0..20).map(|salt| {
-            let items = equal_items(salt, items);
-            new_copies(&place(&members(nodes), &items), &place(&members(nodes - 1), &items))
-        });
-        let shares = moved.sum::<usize>() as f64 / (20 * 2 * items) as f64 * f64::from(nodes);
-        assert!(shares <= most_shares, "{shares} shares moved on {nodes} nodes");
+        check_shares_moved(&members(nodes), &members(nodes - 1), items, most_shares);
+    }
+}
+
+/// Known bug B661. Release 0.5.0 met this bound.
+#[test]
+#[should_panic(expected = "shares moved")]
+fn a_node_that_leaves_moves_little_more_than_its_share() {
+    check_shares_moved(&members(10), &members(9), 2000, 1.1);
+}
+
+#[test]
+fn a_node_that_leaves_one_of_two_zones_moves_little_more_than_its_share() {
+    for (size, items, most_shares) in [(6, 120, 1.6), (5, 2000, 1.1)] {
+        check_shares_moved(&zoned(&[size, size]), &zoned(&[size, size - 1]), items, most_shares);
     }
 }
 

@@ -47,6 +47,7 @@ fn a_third_node_can_use_over_four_fifths_of_both_owners() {
 #[test]
 fn the_same_holds_if_an_owner_coordinates_all_queries() {
     (1..=2).for_each(|owner| check_coordinator(owner, 1.4, None));
+    (1..=2).for_each(|owner| check_coordinator(owner, 1.7, Some(Bug::OverlooksOwnQueue)));
 }
 
 /// H83.

@@ -157,6 +157,11 @@ fn nodes_that_lose_two_fifths_of_their_time_in_bursts_are_avoided() {
         let p99s_ms = [&sound, &forgetful].map(|record| record.p99_ms_in(3..21));
         println!("{trouble:?} {nodes}: p99 {p99s_ms:?} ms");
         assert!(sound.failed() == 0 && p99s_ms[0] < bound_ms && p99s_ms[1] > p99s_ms[0] + 10);
+        let misses = |seed| {
+            let bug = Some(Bug::ForgetsStalls);
+            run(&Schedule { seed, bug, ..halted.clone() }).p99_ms_in(3..21) > bound_ms
+        };
+        assert!(p99s_ms[1] > bound_ms || (0..16).any(misses), "the bound lets the bug pass");
     });
 }
 
@@ -316,6 +321,7 @@ fn planted_bugs_are_caught_on_schedules_that_pass_without_them() {
         (Bug::NeverDeclines, 4, 1.7, vec![(Dies, 0..1), (LosesStore, 1..2)]),
         (Bug::EvictsPlanned, 6, 1.7, vec![(Dies, 0..1)]),
         (Bug::Reshuffles, 40, 2.3, vec![(Dies, 0..1), (Pauses, 1..2)]),
+        (Bug::NeverForgets, 3, 2.3, vec![(Dies, 0..1)]),
         (Bug::NeverForgets, 4, 2.3, vec![(Dies, 0..1), (Dies, 1..2)]),
         (Bug::AdmitsAll, 16, 2.3, vec![(Slows, 0..16)]),
         (Bug::CopiesAllAtOnce, 8, 2.3, vec![(Dies, 0..1)]),

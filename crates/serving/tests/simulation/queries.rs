@@ -282,7 +282,8 @@ impl World {
             let silent_for = silent_for.or(swamped_for).filter(|_| peer != node)?;
             Some(now - Duration::from_micros(silent_for))
         };
-        let lag = self.nodes[node].cores.lag();
+        let is_blind = self.has_bug(Bug::OverlooksOwnQueue);
+        let lag = if is_blind { 0 } else { self.nodes[node].cores.lag() };
         let own_queue = &|| Duration::from_micros(lag);
         let outcome = act(&mut View { router: &mut router, silent_since, own_queue, now });
         for question in router.copies.take_questions() {

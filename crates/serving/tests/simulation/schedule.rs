@@ -154,6 +154,8 @@ pub enum Bug {
     NeverRations,
     /// A router goes by a node's last few calls alone.
     ForgetsStalls,
+    /// A router does not look at its own node's queue.
+    OverlooksOwnQueue,
     /// A node never tells of the copies that it has made.
     NeverAnnounces,
     /// A second owner is asked only when the first is slow or away.
