@@ -73,7 +73,7 @@ def requests(run):
 
 
 def main(rows, *kinds):
-    with tempfile.TemporaryDirectory() as folder, Lake(Path(folder)) as lake:
+    with tempfile.TemporaryDirectory() as folder, Lake(Path(folder), commits=True) as lake:
         table = lake.create_table("robots.frames", rows_from(0))
         for first in range(FILE_ROWS, int(rows), FILE_ROWS):
             table.append(rows_from(first))
