@@ -5,7 +5,7 @@ import statistics
 import pytest
 from changes import writer
 from changes.checks import path_of
-from harness import Lake, Service, eventually
+from harness import Lake, Service, eventually, known_bug
 from harness.small import indexed, rows
 
 # With few files in its memory, a planner leaves the manifests to tasks.
@@ -101,6 +101,21 @@ def test_a_first_indexing_keeps_its_work_when_a_file_expires(lake, planner):
     service.catch_up(table)
     assert sum(reads(lake, it) > 1 for it in others) < 8
     check(service, table)
+
+
+def test_a_commit_keeps_its_work_when_its_delete_file_is_gone(lake):
+    service = serve(lake)
+    table = indexed(service, "db.frames", rows([-1, -2]))
+    files, (old,) = files_of(table, 12, 300), writer.locations(table)
+    deletes = writer.position_deletes(table, old, [0])
+    path_of(lake, deletes.file_path).unlink()
+    lake.store("faults", [failing(deletes, "stall", stall_ms=500)])
+    writer.commit(table, [*files, deletes])
+    eventually(lambda: usual_reads(lake, files) >= 1)
+    writer.commit(table, remove=[deletes.file_path])
+    service.catch_up(table)
+    with known_bug("H769", "^AssertionError"):
+        assert usual_reads(lake, files) == 1
 
 
 @PLANNERS

@@ -17,6 +17,8 @@ It remembers which roots it has searched, so a report that is repeated reads onl
 | If the head's root was lost, the planner tried the root of each ancestor in turn | It tries eleven at most, which lie ever further apart |
 | Each lost root of an old version started the head's pipeline again | Only that of the current version does |
 
+**With 86,400 snapshots** that all lacked versions, a new planner served the head after 7 s, and three commits after 2.6 to 3.6 s each. That is one run of a debug build on busy cores. Each round of the backfill and each publication still go through the list of snapshots in memory, and the indexer used a fifth of a core in all.
+
 **What is left.** A version of an old snapshot is still repaired in its turn, after the search has reached it. A new planner reads each retained root once for its clean-up, in the background.
 
 **Tests.** `test_a_second_repair_does_not_wait_for_a_walk_through_all_snapshots` in `tests/test_work_by_history.py` fails without the fix. The test after it covers a file that only old versions have.

@@ -1,4 +1,4 @@
-# H769: a long build started again at each expired file
+# H769: a long build started again at each expired file (partly open)
 
 **Found by** a model tester, in release 0.6.0.
 
@@ -10,4 +10,4 @@
 
 **What is left.** Other missing files still end a transition: a manifest that a task reads, a delete file that is applied to earlier files, and a data file whose keys an equality delete needs. Its builds are then found again only by their names.
 
-**Tests.** `test_a_first_indexing_keeps_its_work_when_a_file_expires` in `tests/test_kept_work.py` fails without the fix. The test after it checks that no version with a hole is served.
+**Tests.** `test_a_first_indexing_keeps_its_work_when_a_file_expires` in `tests/test_kept_work.py` fails without the fix. `test_a_commit_waits_for_a_file_that_is_missing` checks that no version with a hole is served, and `test_a_commit_keeps_its_work_when_its_delete_file_is_gone` is expected to fail.
