@@ -16,6 +16,7 @@ An entry whose code has been deleted says so under its title.
 | [searching-by-marks](searching-by-marks.md) | Probes in place of the closer look, and today's stopping rule | Current |
 | [evidence-beyond-chance](evidence-beyond-chance.md) | When a search distrusts its estimate, and how it finds blurred rows | Current |
 | [local-centres](local-centres.md) | Blurred rows and glimpses where scenes are of several kinds | Current |
+| [what-a-stretch-may-hide](what-a-stretch-may-hide.md) | Brief glimpses that hardly move a mean or a mark | Current |
 | [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and the stopping rule by gaps | Current |
 | [cost-of-the-vector-stages](cost-of-the-vector-stages.md) | Rounds, bars and blocks at 40M and 100M rows, and the corpus on fresh seeds | Current |
 | [same-hits-for-less](same-hits-for-less.md) | Kernels for AVX2, the limits of the memory, and what an uncovered segment costs | Current |

@@ -17,6 +17,7 @@ impl Stripe<'_> {
             marks: Tier::ALL.map(|tier| lists.count(tier).into()),
             recurring: Tier::ALL.map(|it| lists.recurrence(it) * lists.count(it) as f32),
             inward: 0,
+            sifted: 0,
             radial: lists.radial.into(),
             bytes: lists.bytes as u64,
             long,
@@ -24,6 +25,7 @@ impl Stripe<'_> {
         let inward = self.members.iter().filter_map(|it| it.shard.inward(self.tree));
         let inward = inward.map(|it| Census {
             inward: it.lists.count().into(),
+            sifted: it.sifted.into(),
             bytes: it.bytes() as u64,
             ..Census::default()
         });

@@ -31,6 +31,7 @@ pub const CASES: &[&str] = &[
     "no-views", "few-views:looks=far", "rare-views:looks=nested", "faint-views", "many-views",
     "steady-views:64:l2:looks=2", "reflections:looks=2", "glimpses:looks=gradual",
     "arm-views", "arm-views:512", "arm-views:l2:looks=2", "brief-arm-views", "many-arm-views",
+    "steady-arm-views",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
     "exposure:l2", "short-exposure:l2", "short-exposure:dot", "rare-exposure:l2", "flicker",

@@ -151,7 +151,7 @@ fn the_best_row_of_each_of_a_few_groups() {
 #[test]
 fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
     let flags = "--rows=500000 --seed=101 --queries=1";
-    hold_with(flags, "switch:l2", "^opposite of a row$", (579_000, 25_400, 8.8));
+    hold_with(flags, "switch:l2", "^opposite of a row$", (359_000, 25_400, 5.5));
 }
 
 /// W142.
@@ -207,7 +207,7 @@ fn more_blurred_frames_than_a_search_first_reads_marks_of() {
 #[test]
 fn blurred_frames_among_kinds_of_scene() {
     let flags = "--rows=1200000 --seed=305 --queries=50 --ranker=cheapest";
-    hold_with(flags, "blurs:128:looks=lit", "^blurred.*station", (133_000, 950, 6.4));
+    hold_with(flags, "blurs:128:looks=lit", "^blurred.*station", (310_000, 2290, 9.0));
 }
 
 /// W781.
@@ -237,6 +237,13 @@ fn faint_glimpses_where_an_arm_moves() {
 fn brief_glimpses_behind_the_cells_of_the_querys_own_scene() {
     let flags = "--rows=1200000 --segment-rows=40000 --seed=13 --queries=40";
     hold_with(flags, "brief-arm-views", "^like five", (753_000, 6440, 9.0));
+}
+
+/// W870. No marks lean inwards but those of the glimpses.
+#[test]
+fn brief_glimpses_in_episodes_that_do_not_wander() {
+    let flags = "--rows=1200000 --segment-rows=40000 --seed=21 --queries=48";
+    hold_with(flags, "steady-arm-views", "^like five", (468_000, 3480, 6.8));
 }
 
 /// W812.

@@ -91,6 +91,8 @@ pub struct Census {
     pub recurring: [f32; TIERS],
     /// How many are kept apart as *inward*, since their rows lie furthest towards a centre.
     pub inward: u64,
+    /// How many of those are sifted for glimpses, since more lean so than chance explains.
+    pub sifted: u64,
     /// How many are *radial*: most of the way from their centroids to their rows leads towards the table's centre.
     pub radial: u64,
     /// The memory that they take.
@@ -136,6 +138,7 @@ impl Sum for Census {
             marks: std::array::from_fn(|tier| sum.marks[tier] + more.marks[tier]),
             recurring: std::array::from_fn(|tier| sum.recurring[tier] + more.recurring[tier]),
             inward: sum.inward + more.inward,
+            sifted: sum.sifted + more.sifted,
             radial: sum.radial + more.radial,
             bytes: sum.bytes + more.bytes,
             long: sum.long.max(more.long),

@@ -379,13 +379,13 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(7);
         let mut bell = || (0..12).map(|_| rng.f64() - 0.5).sum::<f64>();
         let far = |place: usize| 1.0 + place as f64 / 40_000.0;
-        let keys = (0..600).map(|it| f64::from(it) / 4000.0).chain((0..700).map(far)).collect_vec();
-        let bests = keys[600..].iter().map(|key| (*key, key + 0.1 * bell())).collect_vec();
-        let cut = bests.iter().map(|it| it.1).k_smallest_by(10, f64::total_cmp).last().unwrap();
+        let keys = (0..640).map(|it| f64::from(it) / 4000.0).chain((0..640).map(far)).collect_vec();
+        let bests = keys[640..].iter().map(|key| (*key, key + 0.1 * bell())).collect_vec();
+        let cut = bests.iter().map(|it| it.1).k_smallest_by(4, f64::total_cmp).last().unwrap();
         let evidence = Evidence {
             cut,
-            winners: vec![f64::NEG_INFINITY; 10],
-            hit_cells: 10,
+            winners: vec![f64::NEG_INFINITY; 4],
+            hit_cells: 4,
             by_chance: 1.0,
             noise: 0.0,
             causes: Causes::Chance,
