@@ -11,7 +11,7 @@ It is open, for what the last column lists and for the two tables after it. Nobo
 | [The histories' rule on recall](B400-one-missed-row-failed-a-history.md) | The old rule was unsound, so the new one stays, and gets more pages. Under its faults, the large table's history reads 240 more searches one hit at a time. Their later pages are a kind of their own, which must have 200 pages. One run had 410, with a recall of 0.985 | A kind with under 200 hits still fails only at 11 missed rows. The small tables' histories have no such searches |
 | [The upheavals' last overwrite](B521-a-hold-of-a-second-needs-a-quick-machine.md) | It is back. Its pin must go with no further commit, and an expiry follows | An indexer with the real hold serves it, and the one with a hold of 1 s only cleans up |
 | The audit's tag | It is a tag again, beside the branch. It is moved and kept anew under the faults, and may get `not_found` only in between. Every node must serve both names at the end | |
-| The audit's rate | The default is still 80 a second | No full run at that rate has passed since |
+| The audit's rate | The default is still 80 a second | No full run at that rate has passed since. On four crowded cores and a debug build, two of three runs of 60 to 120 s, at 30 to 40 a second, had under half answered. None had a wrong answer |
 | A node that leaves | The old bounds hold with two zones, where 1.18 and 1.00 shares move | Without zones, 1.99 and 1.55 move. That is the price of [the sides](../taking-turns.md), and an expected failure keeps the old bound |
 | The planted bug `NeverForgets` | One death catches it, on three nodes and in six streams of six | It was four nodes, where four streams of six catch it |
 | The planted bug `OverlooksOwnQueue` | It is back in the simulation | It does harm only from a load of 1.65 on, where it was 1.4. The sound system must now bear 1.7 too |
@@ -41,6 +41,16 @@ They have added these, by the reading of models that did not write them:
 | `restore_histories.rs`, which is new | It excuses two situations in which 3 of 8,000 seeds failed |
 
 Nobody but their authors has checked the replaced tests of W580 and H452 in the corpus, or that of the windows' edges.
+
+## Replaced with the fixes of B651 and B657
+
+A model that did not write them has read these.
+
+| Test | Verdict |
+|---|---|
+| The check of a join's keys | Stricter on answers, which it compares with a scan. On work it asks for something else: no test expects a second node to be spared its first check any more |
+| `since` of an expired snapshot | It demands the same error. But it waits 120 s under a hold of 2 s, so it does not bound when that comes |
+| The Python follower's helper | Stricter. It reads on to the last row, so it would see a row twice |
 
 ## Changed with the work on speed
 
