@@ -1,4 +1,4 @@
-# H373: hundreds of nodes collapse at 800 queries a second (open)
+# H373: hundreds of nodes collapsed, and still bear an overload badly (open)
 
 **Found by** a model's study of bb048b95, and again by [the benchmark of many nodes](../events-at-the-peak.md#many-nodes). All nodes shared 32 cores and one store process.
 
@@ -8,8 +8,6 @@ Nodes logged that their access to the store failed, and that they could not warm
 **Cause, by inference.** Nodes that lack their copies send queries to the store, those reads crowd out the copies, and so the nodes stay cold. New segments seem to meet the same loop, since their bytes left the store 10 to 38 times. No run has tested this, such as one that waits for the copies first.
 
 **Threads** grow with the collapse, in several pools at once. The most that were seen in the fullest node of a phase were 28 of the runtime, 17 for chores, 16 that read the cache, 10 for heavy queries and 46 of the kernel's io_uring workers. Each node had `--threads 1`, and could use a third of the cores.
-
-**Tests.** It has none. The benchmark shows it on 250 nodes.
 
 ## Three loops are gone, and one is left
 
@@ -28,4 +26,27 @@ Trying no former owner at all beside a holder lost queries in the simulation, wh
 Nearly all died at their deadline, and almost none was refused. Each of 100 coordinators had 3 queries a second and a window of about 17, which is their whole deadline's worth. So a node that is called has to refuse, or the coordinators have to share one limit.
 
 **Tests.** `a_node_that_has_declined_is_called_again_only_when_it_has_told_of_its_copy`, `calls_that_a_node_answers_keep_its_replica_and_start_none` and `no_node_that_the_home_has_left_behind_is_called_beside_an_owner`.
-`most_answers_of_an_overload_are_in_time_also_with_a_hundred_coordinators` is expected to fail.
+
+## The collapse is gone, and answers in an overload are still late
+
+Those declines were late or refused calls that were repeated on former owners. That has ended, and [full nodes now refuse](../full-nodes-refuse.md). With cores to spare, [252 and 1,008 nodes](../a-thousand-nodes.md) bear 800 queries a second.
+
+These are single runs of 100 nodes that shared four cores, on 2,000 segments under ingest. Their peak was 100 to 170 queries a second, by what else the machine did. No answer was checked.
+
+| 250 queries a second, from the sixth second | Answers a second | Their median | The failures | In the 6 s after, at 100 a second |
+|---|---|---|---|---|
+| Before | 6 | 3 s | Missed deadlines, after 5 s | 89% failed |
+| Now, with the trial below | 60 | 1 s | Refusals, after 0.5 s at the median | 0.7% failed |
+
+At 180 queries a second and without that trial, 124 were answered, with a median of 1.4 s, and all failures were refusals.
+
+**Tried.** A turn's pace could [include the time until its task wakes](../../experiments/pace-of-turns.patch). That shortened the searches' waits from about 90 to 57 ms, at another rate. But 24 nodes without a zone then refused 14% in one run, at 86% of their caps. So it was not kept.
+
+**What is left.**
+
+- Where nodes share their cores, a refused query has already cost its coordinator several ms and many calls, and the nodes that hold the table get no more of the cores than the others. So fewer queries are answered than at the peak, and few within 400 ms. A coordinator could refuse its next queries at once after several were refused. That was not built.
+- No node refuses the calls of heavy queries, which wait in line for half of their deadline.
+- On 1,008 nodes, new bytes left the store 3.2 times, where the target is three.
+
+**Tests.** `most_of_the_peak_is_answered_in_time_also_with_hundreds_of_coordinators`, `a_call_that_is_late_or_refused_is_repeated_on_no_former_owner`, and those in `admission/intake.rs`.
+`among_many_nodes_heavy_queries_that_cannot_start_in_time_are_refused_at_once` is expected to fail. No test shows the other two, since the simulation's coordinators cost nothing.

@@ -54,5 +54,6 @@ The 42 survivors' processes used 0.8 to 1.8 cores each, in two groups. By the co
 Now each owner holds it and is asked, which makes 36 after such a loss. No node holds more stripes than some did before, but a cluster of few nodes holds up to three tenths more in all.
 
 The median of 2.2 s was spent in the coordinators' lines, which held 7 to 50 queries. [Full nodes now refuse](../full-nodes-refuse.md) instead. Neither change has run on a billion rows.
+On 24 nodes with 2M rows whose survivors were 85% busy, no query failed with or without them, and the p99 was 610 to 810 ms either way. So the windows, which had fallen to 5 and now stay at 32, were not what made those queries late.
 
 **Test.** `h454_the_owners_in_all_zones_hold_the_stripes_and_share_their_work`.

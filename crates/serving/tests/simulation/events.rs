@@ -123,6 +123,28 @@ fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
     check(&schedules, Some(Bug::NeverHandsOver), |record| record.bad_seconds(TARGET_MS).is_empty());
 }
 
+/// Known bug H372. The rest have more than their peak, and must take over the others' parts too.
+#[test]
+#[should_panic(expected = "answers were late")]
+fn while_half_of_the_nodes_leave_the_overloaded_rest_answer_as_much_in_time_as_afterwards() {
+    let halve = |schedule: &mut Schedule| {
+        operate(schedule, 40, [Stop((0..schedule.nodes).step_by(2).collect())]);
+        (schedule.load, schedule.disk_shares) = (1.2, 5.0);
+        schedule.cloud.has_hidden_costs = true;
+    };
+    let is_borne = |schedule: &Schedule| {
+        let record = run(schedule);
+        let in_time = |second: usize| record.timely_in(second..second + 4, TARGET_MS);
+        let (least, afterwards) = ((2..30).map(in_time).min().unwrap(), in_time(36));
+        println!("{schedule}: {least} in time, and then {afterwards}; {} failed", record.failed());
+        10 * least > 8 * afterwards
+    };
+    assert!(
+        clusters(halve).par_iter().filter(|it| !is_borne(it)).count() == 0,
+        "answers were late"
+    );
+}
+
 /// H120. A change of a policy gives each seed another run, so this tries many.
 #[test]
 fn the_nodes_are_doubled_and_halved_without_one_with_every_seed() {
