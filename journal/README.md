@@ -26,6 +26,7 @@ An entry whose code has been deleted says so under its title.
 | [lists-and-probes-at-a-billion](lists-and-probes-at-a-billion.md) | Labels for `<>`, one forecast for all stripes, the deep probe, and why the stages were not halved | Current |
 | [what-is-left-at-a-billion](what-is-left-at-a-billion.md) | The page cache before a wave, scans that resume, sets by level, and a profile of real machines | Current |
 | [prompts-on-long-vectors](prompts-on-long-vectors.md) | The recall of prompts at 768 dimensions, by the table's size | Current |
+| [recall-at-any-size](recall-at-any-size.md) | Where hits are lost as a table grows, in models of up to four billion rows | Current |
 | [recall-at-768-dimensions](recall-at-768-dimensions.md) | Each kind's recall at 36M and 360M rows, on real machines | Current figures |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
 | [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |

@@ -95,4 +95,4 @@ At 100M rows the loss has three about equal parts: groups that were not opened, 
 In a trace at 50M rows, 9 of 16 missed rows lay in the first 200 cells, so that rest is probably lost to the rows' codes. Ten times the marks changed nothing there.
 
 Neither rule loses more than it allows. A small table does better only because its least list and first scan are a large part of it, and at 6M rows a search reads 70% of the entries where at 100M it reads 22%.
-So the fall should level off within the allowances, but no larger table was run. Nothing was changed. The cheapest remedy is the list's: half of `late_hits` and `late_cells` gained 0.004 for 4% more CPU time.
+So the fall should level off within the allowances, but no larger table was run. Nothing was changed. The cheapest remedy is the list's: half of `late_hits` and `late_cells` gained 0.004 for 4% more CPU time. [A later entry](recall-at-any-size.md) found that the number of stripes adds to the loss.

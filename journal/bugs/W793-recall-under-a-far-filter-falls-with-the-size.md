@@ -10,6 +10,6 @@ A small table was safe, since its least work is most of its groups. That share f
 
 **Fix.** A step lasts until it has also brought its share of the matching entries, and the least work is measured likewise. A filter that has nothing to do with the query, or that passes near rows, takes the same steps as before.
 
-**Gain and cost.** In a model of 1.2 billion rows, that kind went from 0.975 to 0.991, for 3% more entries and cells. With the least work of a far larger table it went from 0.897 to 0.989, for 14% more entries.
+**Gain and cost.** In [a model](../recall-at-any-size.md) of 1.2 billion rows, that kind went from 0.975 to 0.991, for 3% more entries and cells. With the least work of a far larger table it went from 0.897 to 0.989, for 14% more entries.
 
 **Test.** `near_groups_without_a_match_do_not_excuse_the_far_ones` in `crates/cells/tests/stopping.rs`.

@@ -261,6 +261,22 @@ fn prompts_for_things_that_last_in_groups_that_are_not_opened() {
     hold_with(flags, "lasting", "^episodes of 0.3: prompt$", (52_000, 46, 4.5));
 }
 
+/// W791. As on a large table, the scan covers a small share of the cells.
+#[test]
+fn prompts_for_faint_things_among_long_vectors() {
+    let flags = "--rows=400000 --seed=2 --queries=60 \
+        --rule=probed_marks=1,missed_in_cells=9,head_loss=0.5";
+    hold_with(flags, "faint-stills:768", "^event of 0.3: prompt$", (920_000, 1200, 7.8));
+}
+
+/// W880. As on a very large table, the stripes are many, and their least work is a small share of them.
+#[test]
+fn each_of_many_stripes_has_enough_cells_to_judge_its_steps() {
+    let flags = "--rows=3000000 --stripes=24 --queries=100 \
+        --rule=least_groups=0.5,least_entries=0.5,probed_marks=1";
+    hold_with(flags, "reference:64", "^mix: vector-new$", (143_000, 930, 3.9));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {

@@ -9,12 +9,19 @@
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::{Metric, Request};
 
-use crate::marks::{TIERS, Tier};
+use crate::marks::{MOST_AXES, TIERS, Tier};
 use crate::probes::Bearings;
 use crate::rule::Rule;
 
 /// The share of each tier that a probe reads.
 type Shares = [f32; TIERS];
+
+/// A `rule`, made to suit vectors of so many `dimensions`. The longer they are, the less chance lifts a row, and the
+/// more hits are owed to a thing that only a mark shows.
+pub(crate) fn for_length(rule: Rule, dimensions: usize) -> Rule {
+    let further = (1.0 - MOST_AXES as f32 / dimensions as f32).max(0.0);
+    Rule { remote_chance: rule.remote_chance + further * (1.0 - rule.remote_chance), ..rule }
+}
 
 /// Works out such shares for one query.
 pub(crate) struct ProbeDepth<'a> {

@@ -90,7 +90,9 @@ impl Goal {
         let rows = (cell_rows * outlook.row_share).max(LEAST_ROWS);
         let most = if outlook.is_distinct { MOST_HITS_A_CELL.1 } else { MOST_HITS_A_CELL.0 };
         let thinness = (cell_rows / rows).clamp(1.0, rule.most_thinness);
-        let asked_cells = (cells as f32 * portion).ceil().max(1.0);
+        // Each stripe judges its steps by its own best cells, so those must not get fewer as the stripes get more.
+        let fewest = cells.min(rule.first_cells).max(1);
+        let asked_cells = (cells as f32 * portion).ceil().max(fewest as f32);
         let thin = (cells as f32 * thinness).min(rule.longest_thin_list);
         Self {
             rule,
