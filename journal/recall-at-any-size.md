@@ -61,8 +61,16 @@ These are percent of the hits, before any change.
 
 ## What is left
 
+- **Near cells that only seem to match still end a list too early,** which is [W881](bugs/W881-cells-that-only-seem-to-match.md).
 - **A prompt's recall is a draw for each table.** One stretch can hold a hit for a tenth of all prompts, and the deep probe reads its list for nearly all of them or for none. The loss is worst where a table has so few such stretches that no witness tells of the others.
-  It falls again with the size: before any change, thinned tables of one and four billion rows had 0.998 and 1.000 at 768 dimensions, and 0.995 and 0.996 at 256.
+  It falls again with the size: before any change, thinned tables of one and four billion rows had 0.998 and 1.000 at 768 dimensions, and 0.995 and 0.996 at 256. Those runs always took the deep probe, which real ones may not.
 - **Marks hardly show a thing of three frames.** One boosted table has 0.962 after all changes, and 0.977 if every mark is read. It has twelve times the real share of such things.
 - Closed groups still lose about 0.7% of the hits of new vectors at 64 dimensions, with or without the least work. That is what `late_hits` allows.
 - A shard's lists stop getting finer at its greatest size, while a first probe's share keeps falling. By arithmetic its chance at a clear stretch is a half at 24M rows and a tenth at 30 billion. Witnesses allow for that chance, but a thing that occurs once or twice leaves none. No run has shown a loss from it.
+
+## On a fresh seed
+
+All 150 cases ran on seed 9502 with 500,000 rows and 20 queries a kind, after the first two changes. The mean of the 4,520 figures was 0.999, and five were under 0.97.
+Three of those were run again with all changes and 150 to 200 queries, and had 0.982 to 0.990. A fourth is the same kind on a relabelled table. The fifth, `like five, other stations` on `brief-arm-views`, had 0.939, and has 0.998 since the fix of W870.
+
+The same ran with the least work and the probes of a large table. That put seven kinds under 0.95. One led to W881. One, on `drifts`, had 1.000 at 16M rows by either rule. Two are low by the usual rule too, and three were not followed up.

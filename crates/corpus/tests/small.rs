@@ -277,6 +277,15 @@ fn each_of_many_stripes_has_enough_cells_to_judge_its_steps() {
     hold_with(flags, "reference:64", "^mix: vector-new$", (143_000, 930, 3.9));
 }
 
+/// W881 is open. The directory does not judge so common a label, and the least work is small, as on a large table.
+/// The limits are those of scanning every cell, until a fix sets its own.
+#[test]
+#[should_panic(expected = "has a recall of")]
+fn near_cells_that_prove_to_have_no_match_do_not_excuse_the_far_groups() {
+    let flags = "--rows=500000 --seed=9502 --queries=100 --rule=least_groups=0.5,least_entries=1";
+    hold_with(flags, "two-models", "^other model: new, usual rows$", (550_000, 5600, 5.0));
+}
+
 /// W191.
 #[test]
 fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
