@@ -35,12 +35,19 @@ A sender keeps its old haste where only the copy can relieve it: with two copies
 
 ## Figures
 
-The study's script had 24 capped nodes on three cores, 4M rows in 100 segments and 90 queries a second, with two slow hosts and a store of 25 MB a second. No answer was checked. These are the 24 s after a zone returned empty.
+The study's script had 24 capped nodes on three cores, 4M rows in 100 segments, with two slow hosts and a store of 25 MB a second. No answer was checked. These are the 24 s after a zone returned empty.
 
-| Build | Failed | Median, ms | Copied from peers, MB a second |
-|---|---|---|---|
-| Before | 14.8% | 2,879 | 41 |
-| A trial that filled the cores to three quarters | None | 221 | 31 |
+| Build | Queries a second | Failed | Median and p99, ms | CPU ms an answer | Copied from peers, MB a second |
+|---|---|---|---|---|---|
+| Before | 90 | 14.8% | 2,879 and none | 29 | 41 |
+| Now | 90 | None | 176 and 684 | 20 | 39 |
+| Before | 70 | 2.7% | 1,620 and none | 30 | 37 |
+| Now | 70 | None | 229 and 822 | 24 | 29 |
+
+Each is one run, on a shared machine. Just before the return, the p99 was 480 to 1,130 ms, and an answer took 16 CPU ms. The rules were not timed apart.
+
+A trial build announced merges from 32 MiB on, where the product does from 128. Three nodes of one core answered 50 queries a second while 100 segments became 16.
+In samples a second apart no segment was ever uncovered. No query failed, and the p99 went from 143 to 166 ms. The old code was not run there.
 
 ## Options that lost
 
@@ -54,6 +61,6 @@ The study's script had 24 capped nodes on three cores, 4M rows in 100 segments a
 ## What is left
 
 - The indexer does not learn when the owners have a part, so the notice is still a guess. A node that copies at under 20 MB a second is late.
-- The first three rules have not been seen at work on a table that is large enough to need them.
+- The first three rules have not been seen at work on a table that is large enough to need them, and the third has no test.
 - A refill beside full survivors takes longer, by design.
 - After a compaction, every owner still decodes the new files' columns at the queries' priority.

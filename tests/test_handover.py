@@ -6,7 +6,7 @@ import signal
 import numpy as np
 import pytest
 import requests
-from harness import FRAME_INDEX, Lake, Refused, Service, frames
+from harness import FRAME_INDEX, Lake, Refused, Service, frames, known_bug
 from harness.processes import eventually
 
 INDEX_OBJECTS = "/objects/"
@@ -84,6 +84,29 @@ def test_a_node_that_returns_with_an_empty_disk_leaves_its_segments_to_the_warm(
     eventually(lambda: service.status(TABLE, node=4)["segments"] == SEGMENTS)
     for node in range(5):
         assert stages(service, node)["rank"]["store_requests"] == 0
+
+
+def test_a_merged_segment_is_served_only_once_an_owner_has_it(module_folder):
+    with Lake(module_folder / "merged") as lake:
+        indexing = Service(lake, nodes=1)
+        table = lake.create_table(TABLE, frames(0, 8000))
+        indexing.index(table, *FRAME_INDEX, "--max-segment-rows=1000")
+        service = Service(lake, nodes=1, indexers=0, AWS_ACCESS_KEY_ID="service")
+        service.catch_up(table)
+        eventually(lambda: stages(service)["rank"]["store_requests"] == 0)
+        # The node is away while the segments are merged, so that the new one's copy can be held up.
+        service.nodes[0].send_signal(signal.SIGSTOP)
+        lake.lakepin("index", "alter", TABLE, "--max-segment-rows=100000")
+        eventually(lambda: indexing.status(TABLE)["segments"] == 1)
+        merged = max(lake.objects.rglob("objects/*"), key=lambda path: path.stat().st_size)
+        stall = {"fault": "stall", "stall_ms": 60_000, "key": merged.name, "client": "service"}
+        lake.store("faults", json=[stall])
+        table.append(frames(8000, 10))
+        indexing.catch_up(table)
+        service.nodes[0].send_signal(signal.SIGCONT)
+        eventually(lambda: service.status(TABLE)["rows"] == 8010)
+        with known_bug("H621", "deadline_exceeded|store_unavailable"):
+            stages(service, deadline_ms=3000)
 
 
 def test_second_owners_have_the_narrow_columns_of_a_failed_node(service):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
-from harness import FRAME_INDEX, Service, eventually, frames
+from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from test_metrics import metrics
 
 CONSENTS = True
@@ -153,6 +153,23 @@ def test_zones_without_room_for_a_copy_each_keep_two_and_say_what_they_lack(lake
         status = service.status(table)
         assert status["copies"] == 2
         assert 0.5 < status["third_copy_lacks_bytes"] / table.index_bytes < 2
+
+
+def test_on_disks_under_two_copies_the_short_columns_outlast_a_lost_zone(lake, table):
+    def reads_for_rows(seed):
+        query = {"sample": {"seed": seed, "key": ["frame_id"]}, "select": ["frame_id", "model"]}
+        answer = service.search(table, node=0, limit=200, explain=True, **query)
+        stages = answer["explain"]["stages"]
+        return sum(it["store_requests"] for it in stages if it["name"] == "rows")
+
+    with Zoned(lake, indexers=0, disk=str(int(0.55 * table.served_bytes))) as service:
+        await_copies(service, range(3))
+        service.wipe(2)
+        eventually(lambda: service.total(MEMBERS, [0, 1]) == 4)
+        eventually(lambda: read_by_a_query(service, table, 0) == 0)
+        with known_bug("H168", "reads of data files"):
+            reads = sum(map(reads_for_rows, range(20)))
+            assert not reads, f"{reads} reads of data files"
 
 
 def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, table):

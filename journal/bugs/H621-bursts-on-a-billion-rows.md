@@ -1,4 +1,4 @@
-# H621: bursts on a billion rows
+# H621: bursts on a billion rows (partly open)
 
 **Found by** a model tester, in release 0.6.0.
 
@@ -9,5 +9,7 @@
 **Fix.** Merges wait for the directories and have longer notice, and senders yield to their queries. [Copies in spare time](../copies-in-spare-time.md) has the trace and the rules. Only another run of that size can show that the bursts are gone.
 
 **Cost.** A merged segment of 330 MB is served about 13 s later, so a table under ingest has a few more segments.
+
+**Still open.** The indexer does not learn when the owners have a merged segment. If they take longer than its notice, it is served cold. `test_a_merged_segment_is_served_only_once_an_owner_has_it` is expected to fail.
 
 **Tests.** `a_large_merge_waits_for_all_owners_and_for_the_directory_but_not_for_ever` in the indexer, and `copies_take_what_queries_leave_however_slow_the_cores_are_and_never_stop` in `crates/serving`.

@@ -61,7 +61,6 @@ def back_with_old_disk(rig, name, _=None):
 
 @contextmanager
 def back_with_corrupt_disk(rig, name, rng):
-    """Only a graceful stop leaves a cache that the next process reads."""
     with stopped(rig, name), disk_corrupted(rig, name, rng):
         yield
 
