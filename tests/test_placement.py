@@ -162,14 +162,16 @@ def test_on_disks_under_two_copies_the_short_columns_outlast_a_lost_zone(lake, t
         stages = answer["explain"]["stages"]
         return sum(it["store_requests"] for it in stages if it["name"] == "rows")
 
-    with Zoned(lake, indexers=0, disk=str(int(0.55 * table.served_bytes))) as service:
+    with Zoned(lake, indexers=0, disk=str(int(0.4 * table.served_bytes))) as service:
         await_copies(service, range(3))
+        eventually(lambda: not any(map(reads_for_rows, range(5))))
         service.wipe(2)
         eventually(lambda: service.total(MEMBERS, [0, 1]) == 4)
-        eventually(lambda: read_by_a_query(service, table, 0) == 0)
         with known_bug("H168", "reads of data files"):
-            reads = sum(map(reads_for_rows, range(20)))
-            assert not reads, f"{reads} reads of data files"
+            # These queries show the survivors that all of their segments are needed.
+            for seed in range(1000):
+                read_by_a_query(service, table, 0)
+                assert not (reads := reads_for_rows(seed)), f"{reads} reads of data files"
 
 
 def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, table):

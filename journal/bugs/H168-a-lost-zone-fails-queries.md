@@ -6,7 +6,7 @@
 
 **Still open.** On disks that cannot hold two copies and the short columns, the survivors give the columns' room to segments. Each fetch of a row then decodes whole pages, and a query's cost doubles.
 
-**Tests.** `at_three_fifths_of_the_peak_a_lost_zone_or_a_slow_node_fails_no_query_elsewhere` in the serving simulation. For the open part, `test_on_disks_under_two_copies_the_short_columns_outlast_a_lost_zone` is expected to fail.
+**Tests.** `at_three_fifths_of_the_peak_a_lost_zone_or_a_slow_node_fails_no_query_elsewhere` in the serving simulation. For the open part, `test_on_disks_under_two_copies_the_short_columns_outlast_a_lost_zone` is expected to fail. Its survivors lack room even for one copy, since with just one it failed only in most runs.
 
 With [one copy in each zone](../one-copy-a-zone.md), a loss needs no further room. These are single runs on smaller disks, with capped nodes, 4M rows, no ingest and no slow host.
 

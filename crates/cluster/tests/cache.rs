@@ -152,6 +152,19 @@ async fn a_cache_that_is_never_closed_keeps_all_that_it_held_and_no_wrong_byte()
     }
 }
 
+/// B765.
+#[tokio::test]
+async fn a_lock_that_outlasts_its_process_a_little_is_waited_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let old = NodeCache::open(Some(dir.path()), 0, 4 * MIB);
+    warm(&old, 1, 0..MIB).await;
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        drop(old);
+    });
+    assert!(NodeCache::open(Some(dir.path()), 0, 4 * MIB).holds(id(1), 0..MIB));
+}
+
 #[tokio::test]
 async fn only_an_intact_cache_is_reopened_and_only_as_far_as_it_fits() {
     let dir = tempfile::tempdir().unwrap();

@@ -1,10 +1,11 @@
 //! The cache file: room for the [list of extents](super::list), and then the extents.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::fs::OFlags;
 
@@ -12,6 +13,9 @@ use super::extents::{PAGE_BYTES, Saved};
 use super::list::List;
 
 const FILE_NAME: &str = "lakepin.cache";
+/// The system may free a killed process's lock only some time after its end.
+const LOCK_TRIES: u32 = 150;
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
 /// The directory's cache file, or a nameless one beside it if another process has that.
 pub(super) fn in_dir(dir: Option<&Path>) -> io::Result<File> {
@@ -25,9 +29,19 @@ pub(super) fn in_dir(dir: Option<&Path>) -> io::Result<File> {
         .mode(0o600)
         .custom_flags(OFlags::NOFOLLOW.bits() as i32);
     match options.open(dir.join(FILE_NAME)) {
-        Ok(file) if file.try_lock().is_ok() => Ok(file),
+        Ok(file) if lock(&file) => Ok(file),
         _ => tempfile::tempfile_in(dir),
     }
+}
+
+fn lock(file: &File) -> bool {
+    for _ in 0..LOCK_TRIES {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+            outcome => return outcome.is_ok(),
+        }
+    }
+    false
 }
 
 pub(super) fn in_memory() -> io::Result<File> {

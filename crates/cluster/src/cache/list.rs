@@ -1,6 +1,6 @@
 //! The list of extents at the start of the cache file, from which the next process takes the cache up.
 //!
-//! It is a log. The first record has all extents of one moment, and each later one those of a write. So a
+//! It is a log. The first record has all extents of one moment, and each later one a new extent. So a
 //! process may be killed at any time, and loses at most the write that was under way. Nothing is synced: after
 //! a loss of power the list may name wrong bytes, which fail their readers' checksums.
 

@@ -12,7 +12,7 @@ use parking_lot::RwLockWriteGuard;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::disk::DiskState;
-use super::extents::Saved;
+use super::extents::{Saved, SavedExtent};
 use super::list::List;
 
 /// How often a disk that refused a write is tried again.
@@ -56,11 +56,9 @@ impl DiskWriter {
             }
             match orders.recv_timeout(RETRY_EVERY) {
                 Ok((DiskJob::Write(write), _done)) => {
-                    let mut written = Saved::default();
-                    if writer.write(&write, &mut written).is_none() {
+                    if writer.write(&write).is_none() {
                         writer.shared.dropped_bytes.fetch_add(write.bytes.len() as u64, Relaxed);
                     }
-                    writer.note(&written);
                 }
                 Ok((DiskJob::Close, _done)) => {
                     // The log still has what was dropped since it began.
@@ -76,17 +74,17 @@ impl DiskWriter {
         }
     }
 
-    /// Adds the extents that were just `written` to the file's list. That is only of use to the next process.
-    fn note(&mut self, written: &Saved) {
+    /// Adds an extent that was just written to the file's list. That is only of use to the next process.
+    fn note(&mut self, written: SavedExtent) {
         let Self { shared, list, unlisted_at, .. } = self;
-        if !written.0.is_empty() && unlisted_at.is_none_or(|at| at.elapsed() >= RETRY_EVERY) {
-            let added = list.add(&shared.file, written, || all_extents(shared));
+        if unlisted_at.is_none_or(|at| at.elapsed() >= RETRY_EVERY) {
+            let all = || Saved([all_extents(shared).0, vec![written]].concat());
+            let added = list.add(&shared.file, &Saved(vec![written]), all);
             *unlisted_at = added.is_err().then(Instant::now);
         }
     }
 
-    fn write(&mut self, write: &Write, written: &mut Saved) -> Option<()> {
-        let &Write { object, offset, ref bytes, replaces, .. } = write;
+    fn write(&mut self, &Write { object, offset, ref bytes, replaces, .. }: &Write) -> Option<()> {
         let range = offset..offset.checked_add(bytes.len() as u64)?;
         if replaces {
             self.shared.extents.write().forget_within(object, range.clone());
@@ -101,8 +99,9 @@ impl DiskWriter {
                     self.close(place, &error);
                     return None;
                 }
+                // It is listed first, so that all that the disk is known to hold outlasts a kill.
+                self.note((place.start, object, gap.start, len as u32));
                 self.shared.extents.write().insert(object, gap.start, place.start, len as u32);
-                written.0.push((place.start, object, gap.start, len as u32));
                 gap.start += len;
             }
         }
