@@ -113,6 +113,25 @@ def test_a_table_is_followed_from_before_its_first_commit(lake, service, tmp_pat
         assert (in_python.result(), ids_in(lines(2))) == ([1, 2], [1, 2])
 
 
+def test_followers_bring_their_own_time(lake, service, tmp_path):
+    """W921."""
+    name, sent = "followed.timed", []
+    table = indexed(lake, service, name, [0])
+    flags = [f"--since={head_of(table)}", "--filter=at < now()", "--format=jsonl"]
+    earlier = head_of(table)
+    writer.append(table, rows_of([1]))
+    relay = Relay(service.urls[0])
+    relay.before = sent.append
+    with relay.serving() as url:
+        assert in_python_until(url, name, 1, since=earlier, filter="at < now()") == [1]
+        assert b'"now"' in b"".join(sent)
+        sent.clear()
+        with following(lake, url, name, tmp_path / "rows", *flags) as lines:
+            lines(1)
+        # The first round has no `since.now`.
+        assert b'"now"' in next(it for it in sent if b'"filter"' in it)
+
+
 def test_a_csv_keeps_its_columns(lake, service, tmp_path):
     """B651."""
     table = indexed(lake, service, "followed.csv", [0])

@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 from changes import writer
+from changes.checks import index_status
+from changes.test_restored_indexes import paused
 from harness import Lake, Service, eventually
 from harness.small import indexed, refusal, rows, stop_indexer
 
@@ -88,3 +90,27 @@ def test_a_key_is_refused_for_as_long_as_it_comes_twice(lake, key):
             episodes.append(some(2))
         service.catch_up(episodes.refresh())
     assert outcomes == {False, True}
+
+
+def test_a_key_does_not_pass_twice_while_its_segment_is_repaired(lake):
+    """B657."""
+    service = Service(lake, nodes=1, disk="0")
+    frames = indexed(service, "db.frames", rows(range(5)))
+    episodes = indexed(service, "db.episodes", rows(range(100)))
+    service.search(frames, join=JOIN)
+    before = set(lake.objects.rglob("objects/*"))
+    with paused(service.nodes[0]):
+        ids = [1, *random.Random(1).sample(range(1 << 50), 3000)]
+        head = str(writer.append(episodes, rows(ids)))
+        eventually(lambda: index_status(lake, episodes)["state"] == "current")
+        # The largest holds the rows' fingerprints, which no query reads.
+        sorted(set(lake.objects.rglob("objects/*")) - before, key=lambda it: it.stat().st_size)[
+            -2
+        ].unlink()
+
+    def is_refused_for_good():
+        said = refusal(service, frames, join=JOIN, side_snapshots={"db.episodes": {"exact": head}})
+        assert said
+        return "one row for each" in said
+
+    eventually(is_refused_for_good)

@@ -11,6 +11,8 @@
 
 Clean-up already spared such a version's files for the hold, and with commits the table's too. Without commits, a round that needs a deleted data file still gets `snapshot_expired`, as one with `max_distance` may.
 
+A snapshot that expires before its version is published is not listed, so a follower still ends on it, as a model tester showed. That takes an expiry which does not spare the five minutes that the manual asks for without commits.
+
 **A test was replaced.** One demanded that `since` refuse an expired snapshot at once. It now demands that after the hold.
 
 **Tests.** `tests/test_followers.py`.

@@ -7,7 +7,7 @@
 **Cause.** Each round tested the earlier snapshot with the present `now()`, so a row that had just aged had always "matched before". Only rows in changed segments were candidates, too.
 
 **Fix.** `since.now` says what `now()` stood for in the earlier snapshot, and both followers send the last answer's. The candidates are then also the rows that pass only the present filter.
-The tests that both filters make are left out of that difference, so the directory and the segments' bounds rule out most segments. A node whose clock is behind `since.now` takes that time as its own, so no row comes twice.
+The tests that both filters make are left out of that difference, so the directory and the segments' bounds rule out most segments. The followers also [bring their own time](W921-a-follower-kept-a-wrong-time.md).
 
 The snapshot's own commit time was no default for `since.now`. On an idle table, an older client would have got the same rows every second, and recorded exports would have repeated with other rows.
 

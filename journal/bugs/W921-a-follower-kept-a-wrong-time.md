@@ -6,8 +6,10 @@
 
 **Cause.** Each node took the later of its own time and `since.now`, so that no follower would go back in time. Right clocks thus carried the wrong time on.
 
-**Fix.** A node takes `since.now` only if that is less than a minute ahead, which is the doubt that `as_of` allows.
+**A first fix failed.** It took `since.now` only if that was under a minute ahead. Another model tester lost 30 of 40 rows to a clock that was 50 s fast, and got each row 15 times beside one that was 90 s slow. No bound serves both.
 
-**Cost.** After a larger jump, rows that had stopped matching by the wrong time come a second time.
+**Fix.** Both followers send `now` from their own clock, so the nodes' clocks do not count. A node no longer looks at `since.now` for its time.
 
-**Test.** `test_only_a_time_that_is_a_little_ahead_is_carried_on` in `tests/changes/test_since_after_trouble.py`.
+**Cost.** A follower's `now()` is as wrong as its own machine's clock. If that jumps back, some rows come twice.
+
+**Tests.** `test_followers_bring_their_own_time` in `tests/test_followers.py`, and `test_a_time_that_lies_ahead_is_not_carried_on` in `tests/changes/test_since_after_trouble.py`.

@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 import pyarrow as pa
 from harness import Lake, Service
 from harness.small import indexed, stop_indexer
-from pyiceberg.types import BooleanType
+from pyiceberg.types import BooleanType, ListType, StringType
 
 from .test_lookalikes import restore
 
@@ -37,20 +37,30 @@ def test_a_column_that_a_restore_has_undone_was_null(tmp_path):
         assert [answer["count"] for answer in new] == [10, 0]
 
 
-def test_only_a_time_that_is_a_little_ahead_is_carried_on(tmp_path):
+def test_a_time_that_lies_ahead_is_not_carried_on(tmp_path):
     """W921."""
     with Lake(tmp_path, commits=False) as lake:
         service, start = Service(lake, nodes=1), datetime.now(UTC)
         table = lake.create_table("db.frames", pa.table({"id": [0], "seen": [start]}))
         service.index(table, "--filter=id,seen")
+        for ahead in [timedelta(hours=1), timedelta(seconds=50)]:
+            earlier = since(table) | {"now": (datetime.now(UTC) + ahead).isoformat()}
+            answer = service.search(table, since=earlier, filter="seen < now()")
+            assert datetime.fromisoformat(answer["now"]) <= datetime.now(UTC)
+
+
+def test_the_elements_of_a_new_list_were_null(tmp_path):
+    """B928."""
+    with Lake(tmp_path, commits=False) as lake:
+        service = Service(lake, nodes=1)
+        table = indexed(service, "db.frames", pa.table({"id": [0]}))
         earlier = since(table)
-        table.append(pa.table({"id": [1], "seen": [start]}))
+        table.append(pa.table({"id": [1]}))
         service.catch_up(table)
-
-        def after(time):
-            request = {"filter": "seen > now() - INTERVAL 10 MINUTE", "select": ["id"]}
-            return service.search(table, since=earlier | {"now": time.isoformat()}, **request)
-
-        assert {"id": 1} in [hit["row"] for hit in after(start + timedelta(hours=1))["hits"]]
-        soon = datetime.now(UTC) + timedelta(seconds=50)
-        assert datetime.fromisoformat(after(soon)["now"]) >= soon
+        table.update_schema().add_column("tags", ListType(9, StringType(), False)).commit()
+        lake.lakepin("index", "alter", "db.frames", "--add-filter=tags", "--wait")
+        table.overwrite(pa.table({"id": [0], "tags": [["a"]]}), "id = 0")
+        service.catch_up(table)
+        for sql, id in [("tags[1] = 'a'", 0), ("tags[1] IS NULL", 1)]:
+            hits = service.search(table, filter=sql, since=earlier, select=["id"])["hits"]
+            assert [hit["row"]["id"] for hit in hits] == [id]

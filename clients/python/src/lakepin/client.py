@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
@@ -156,7 +156,9 @@ class Table:
             own = cast(Query, {name: query.get(name) for name in _OF_THE_NEWEST})
             asked = after(self._page(own | {"limit": 0}, None)[0].snapshot, query.get("since_now"))
         while True:
-            for page in self._export_pages(asked, page_rows or MAX_PAGE_ROWS, not page_rows):
+            # The nodes' clocks may differ, and rows would then be lost or come twice.
+            timed = asked | {"now": asked.get("now") or datetime.now(UTC)}
+            for page in self._export_pages(timed, page_rows or MAX_PAGE_ROWS, not page_rows):
                 if len(page):
                     yield page
                 if page.truncated:

@@ -1,6 +1,6 @@
 //! Checks a request against an index version, and binds its names to fields.
 
-use chrono::{DateTime, TimeDelta, Utc};
+use chrono::{DateTime, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
@@ -22,9 +22,6 @@ use crate::api::{
 use crate::limits;
 use crate::mount::View;
 use crate::protocol::{Matching, Order, UsableVectors};
-
-/// How far another machine's clock may be ahead of this node's.
-pub const CLOCK_SLACK: TimeDelta = TimeDelta::minutes(1);
 
 type Result<T> = std::result::Result<T, QueryError>;
 
@@ -453,11 +450,7 @@ pub fn check_values(
 
 /// `fixed_now` is what `now()` stood for on an earlier page.
 pub fn context_of(request: &SearchRequest, fixed_now: Option<DateTime<Utc>>) -> Context {
-    // A node whose clock is a little behind must not take a follower back in time. But a time far ahead may
-    // come from a wrong clock, and a follower that kept it would miss rows.
-    let (own, earlier) = (Utc::now(), request.since.as_ref().and_then(|it| it.now));
-    let earlier = earlier.filter(|it| (own..own + CLOCK_SLACK).contains(it));
-    Context::at(fixed_now.or(request.now).or(earlier).unwrap_or(own))
+    Context::at(fixed_now.or(request.now).unwrap_or_else(Utc::now))
 }
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {

@@ -11,7 +11,6 @@ use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, VersionEntry, WantedSnapshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::plan::CLOCK_SLACK;
 use crate::api::{ErrorCode, NO_SUCH_REF, QueryError, SnapshotChoice};
 use crate::failure::{Failure, Result};
 use crate::follow::{DatedVersion, FollowedTable, Freshness, Staleness, TableState};
@@ -23,6 +22,8 @@ const STARTING_WAIT: Duration = Duration::from_secs(1);
 const RESOLVE_EVERY: Duration = Duration::from_millis(500);
 /// A question to the catalog that has been open for this long outdates the answer before it.
 const UNANSWERED_AFTER: Duration = Duration::from_secs(1);
+/// How far a client's or a writer's clock may be ahead of this node's.
+const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) async fn take_version(

@@ -167,7 +167,7 @@ impl StoreAccess {
             stem,
             settings: &self.settings,
             grants: (express().map(|it| (it.1, false)))
-                .chain(others().map(|it| (it.1, prefers_own_credentials)))
+                .chain(others().map(|it| (it.1, prefers_own_credentials || it.1.is_scoped())))
                 .collect(),
             region: known.and_then(|known| known.region.clone()),
             on_move: self.on_move(bucket.clone()),

@@ -59,10 +59,15 @@ impl Grant {
             && lasting_keys(&self.settings()) == lasting_keys(&other.settings())
     }
 
+    /// Whether the catalog said which locations these credentials are for.
+    pub fn is_scoped(&self) -> bool {
+        self.prefix.contains("://")
+    }
+
     /// Whether its prefix is a folder that holds `location`, which it covers. `t` also covers `t_index`.
     pub fn is_expressly_for(&self, location: &str) -> bool {
         let rest = key(location).strip_prefix(key(&self.prefix).trim_end_matches('/'));
-        self.prefix.contains("://")
+        self.is_scoped()
             && (key(&self.prefix).is_empty()
                 || rest.is_some_and(|it| it.is_empty() || it.starts_with('/')))
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use chrono::Utc;
 use iceberg::spec::MAIN_BRANCH;
 use lakepin_query::api::{AnswerBody, Priority, SearchRequest, Since, SnapshotChoice};
 
@@ -45,7 +46,10 @@ pub async fn run(
     }
     let mut last = None;
     loop {
-        let round = write_pages(request.clone(), &mut client, &mut output, may_shrink).await;
+        // The nodes' clocks may differ, and rows would then be lost or come twice.
+        let now = request.now.or(Some(Utc::now()));
+        let timed = SearchRequest { now, ..request.clone() };
+        let round = write_pages(timed, &mut client, &mut output, may_shrink).await;
         let (hits, answer) = round.inspect_err(|_| last.iter().for_each(tell_how_to_go_on))?;
         if hits > 0 {
             eprint!("{}", summary::describe(hits, &answer)?);

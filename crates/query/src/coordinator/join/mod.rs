@@ -76,13 +76,9 @@ impl Joins {
 impl Joined {
     /// The keys of its rows that meet a `condition`.
     async fn keys_where(&self, finder: &KeyFinder<'_>, condition: Condition) -> Result<FoundKeys> {
-        let selecting = match self.key[..] {
-            [field] => Selecting::Values(Selected::column(field)),
-            _ => Selecting::Tuples(self.key[..].into()),
-        };
         let (matching, mut source) = (self.rows_where(condition), self.source.clone());
         loop {
-            match finder.keys(&source, matching.clone(), selecting.clone()).await {
+            match finder.keys(&source, matching.clone(), self.selecting()).await {
                 Ok(keys) => return Ok(keys),
                 Err(failure) if failure.is_too_large() => {
                     let cause = format!("it has more than {SUBQUERY_KEYS} keys, or too long ones");
@@ -92,6 +88,13 @@ impl Joined {
                     self.recover(&mut source, finder.node, failure, finder.time.end).await?
                 }
             }
+        }
+    }
+
+    fn selecting(&self) -> Selecting {
+        match self.key[..] {
+            [field] => Selecting::Values(Selected::column(field)),
+            _ => Selecting::Tuples(self.key[..].into()),
         }
     }
 

@@ -50,10 +50,16 @@ impl Joined {
         if are_new == Condition::Constant(false) {
             return Ok(true);
         }
-        let new = self.keys_where(finder, are_new).await?.list;
-        let FoundKeys { rows, list, .. } =
-            self.keys_where(finder, is_listed(&self.key, new)).await?;
-        Ok(rows == list.count())
+        // No other version may take this one's place, since it would lack the segments that are named.
+        let keys_where = |it| finder.keys(&self.source, self.rows_where(it), self.selecting());
+        let compared = async {
+            let new = keys_where(are_new).await?.list;
+            keys_where(is_listed(&self.key, new)).await
+        };
+        match compared.await {
+            Err(failure) if failure.is_loss() || failure.is_too_large() => Ok(false),
+            found => found.map(|it| it.rows == it.list.count()),
+        }
     }
 
     async fn check_all_keys(&self, finder: &KeyFinder<'_>) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What a query's parts stand for in the earlier snapshot, and whether its index can answer them.
 
+use iceberg::spec::{ListType, NestedFieldRef, Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::Columns;
 use lakepin_segment::filter::Predicate;
@@ -39,7 +40,7 @@ impl EarlierQuery {
         let (plan, schema, earlier) = (&query.plan, now.schema(), &then.root);
         // A field that an older list has gained was a list of nulls, which is not null.
         let was_null = |field: i32| {
-            let path = up_to_list(schema, field.abs());
+            let path = up_to_list(schema, list_of(schema, field.abs()).unwrap_or(field.abs()));
             path.iter().all(|it| it.initial_default.is_none())
                 && path
                     .last()
@@ -118,6 +119,15 @@ impl EarlierQuery {
         let earlier = self.filter.iter().flat_map(Predicate::conjuncts);
         Condition::joined(Join::All, earlier.filter(|it| !present.contains(it)).cloned()).is(false)
     }
+}
+
+/// The list of scalars whose elements have this id.
+fn list_of(schema: &Schema, elements: i32) -> Option<i32> {
+    let is_its = |it: &&NestedFieldRef| {
+        let Type::List(ListType { element_field }) = &*it.field_type else { return false };
+        element_field.id == elements && element_field.field_type.is_primitive()
+    };
+    schema.field_id_to_fields().values().find(is_its).map(|list| list.id)
 }
 
 pub fn lacks(what: &str) -> QueryError {
