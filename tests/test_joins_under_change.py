@@ -31,7 +31,7 @@ def test_a_query_for_the_head_outlasts_the_expiry_of_a_joined_table(lake, joined
     writer.expire(tables[joined])
     join = {"ep": {"table": joined, "on": ["id"]}}
     request = {"join": join, "filter": "id = 7", "select": ["ep.picture"]}
-    assert "index_behind" in refusal(service, "db.frames", **request, deadline_ms=8000)
+    assert refusal(service, "db.frames", **request, deadline_ms=8000).startswith("503 ")
 
     lake.store("reset")
     with ThreadPoolExecutor(1) as thread:

@@ -6,7 +6,7 @@
 
 **Cause.** `Sides::version_of` bound every side to its snapshot, even one that the request did not name. That did no harm to subqueries, but a join reads data files.
 
-**Fix.** A first page treats a joined head as it treats the searched one. It waits for the node to serve a later version and starts again, or gets `index_behind`. Later pages, batches and `mine` stay with the snapshots that they have begun.
+**Fix.** A first page treats a joined head as it treats the searched one. It waits for the node to serve a later version and starts again, or gets a 503. Later pages, batches and `mine` stay with the snapshots that they have begun.
 
 **A first attempt** waited inside the query. That kept its place in the lane, and the deadline's own error then hid the cause.
 
