@@ -75,4 +75,4 @@ A round of the scan now calls 23 nodes, where a zone has 21. In a profile of 15 
 | The refill loads its senders ([H371](bugs/H371-empty-nodes-slow-queries.md)) | In its first minute the nodes read 1.1 to 1.5 GB a second of Parquet. The worst 20 s, in which a third failed, had 1.9 to 2.8 GB a second of copies between nodes, and waits of 180 to 615 ms on some survivors | A sender's pace must follow its own wait for cores |
 | A query costs eleven times its limit | A fleet's order has twice the entries and 1.6 times the cells that the second run had | [Its entry](what-is-left-at-a-billion.md) says what was tried |
 
-Disks were not the cause of the bursts: the median cache held 15 to 17 of its 23 GB.
+The first row's guess was wrong: [the bursts](copies-in-spare-time.md) began when a merged segment was served with one holder. Disks were not the cause of the bursts: the median cache held 15 to 17 of its 23 GB.

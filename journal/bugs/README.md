@@ -140,10 +140,10 @@ Before release 0.5.0, lakepin told copies apart by their traces. [The registry](
 - [H630](H630-a-clone-starves-production.md): A clone starves production
 - [H631](H631-commits-off-gives-404.md): Commits off gives 404
 - [H633](H633-a-backup-in-another-folder.md): A backup in another folder
-- [H760](H760-a-closed-table-under-the-old-name.md): A closed table under its old name stops a renamed one (**open**)
+- [H760](H760-a-closed-table-under-the-old-name.md): A closed table under its old name stops a renamed one
 - [B720](B720-a-clones-index-serves-production.md): A clone's index can serve production's table (**open**)
-- [B762](B762-a-closed-table-hides-orphans.md): A closed table hides the orphans of others (**open**)
-- [B764](B764-a-swap-gives-a-final-403.md): A swap of two names gives a final 403 (**open**)
+- [B762](B762-a-closed-table-hides-orphans.md): A closed table hides the orphans of others
+- [B764](B764-a-swap-gives-a-final-403.md): A swap of two names gives a final 403
 
 ## Kept snapshots and their definitions
 
@@ -202,7 +202,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B227](B227-search-keeps-a-lost-name-and-fails.md): `search --keep` set a lost name's tag and then failed
 - [B440](B440-a-released-name-blocks-the-drop.md): A released name still blocked `index drop`
 - [W611](W611-restore-changes-a-kept-name.md): Restore changes a kept name
-- [B721](B721-two-restores-undo-a-release.md): Two restores in a row undo a release (**open**)
+- [B721](B721-two-restores-undo-a-release.md): Two restores in a row undo a release
 
 ## Schemas and alters
 
@@ -224,14 +224,14 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H41](H41-column-of-another-type.md): A column of another type stopped the table
 - [H43](H43-decimal-changes-its-scale.md): A decimal that changed its scale took the table offline
 - [H45](H45-last-indexed-column-dropped.md): Dropping the only indexed column stopped the table
-- [H137](H137-a-retyped-imported-column-stops-the-index.md): An imported column that came back with another type stopped the index (**open**)
+- [H137](H137-a-retyped-imported-column-stops-the-index.md): An imported column that came back with another type stopped the index
 - [B35](B35-alter-forgets-a-dropped-column.md): `index alter` forgot a column that the table had dropped
 - [B45](B45-a-kept-head-refuses-its-decimal.md): A kept name on the head refused a decimal whose scale had grown (**open**)
 - [B55](B55-swapped-column-leaves-the-index.md): A column that had swapped names left the index
 - [B58](B58-heir-renamed-back.md): A column that is renamed back left the index
 - [B63](B63-alter-forgets-a-void-column.md): An alter forgot a column that a restore had undone
 - [B67](B67-add-filter-takes-stemming-off.md): `--add-filter` with `--stem` took the stemming off other columns
-- [B126](B126-after-an-alter-rows-that-were.md): Rows are indexed again after an alter (**open**)
+- [B126](B126-after-an-alter-rows-that-were.md): Rows are indexed again after an alter
 - [B225](B225-refusals-around-a-left-out-column.md): Refusals around a column that the index leaves out (**open**)
 - [B301](B301-an-alter-works-twice-while-maps-are-packed.md): An alter did its work twice while page maps were packed
 
@@ -280,10 +280,11 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B206](B206-a-roll-forward-is-not-noticed.md): A node did not notice that a rollback was undone
 - [B212](B212-a-replace-counts-as-a-rollback.md): A replace counted as a rollback
 - [B218](B218-at-least-after-other-absences.md): `at_least` still failed after some long absences of the indexers
-- [H626](H626-every-node-reads-the-metadata.md): Every node read and parsed each new metadata file (**open** in part)
-- [H636](H636-a-joined-tables-expiry.md): A joined tables expiry (**open**)
-- [H637](H637-skipped-snapshots-are-slow.md): Skipped snapshots are slow (**open**)
+- [H626](H626-every-node-reads-the-metadata.md): Every node read and parsed each new metadata file (**open** in part) (**open**)
+- [H636](H636-a-joined-tables-expiry.md): A joined tables expiry
+- [H637](H637-skipped-snapshots-are-slow.md): Skipped snapshots are slow
 - [B655](B655-a-woken-planner-puts-a-copy-back.md): A woken planner puts a copy back
+- [H930](H930-a-fast-clock-and-a-restore.md): After a fast clock, a restore made nodes refuse without end
 
 ## Recall
 
@@ -329,13 +330,16 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W600](W600-clips-by-example-stop-early.md): Clips by example stopped early
 - [W601](W601-blurred-frames.md): Recall was 0.85 to 0.93 where a few frames are blurred
 - [W781](W781-glimpses-among-two-kinds-of-scene.md): Glimpses among two kinds of scene
-- [W811](W811-glimpses-beside-a-moving-arm.md): Glimpses are missed where an arm moves in view (**open**)
-- [W793](W793-recall-under-a-far-filter-falls-with-the-size.md): Recall under a filter for far rows falls with the table's size (**open**)
-- [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size (**open**)
+- [W811](W811-glimpses-beside-a-moving-arm.md): Glimpses are missed where an arm moves in view
+- [W793](W793-recall-under-a-far-filter-falls-with-the-size.md): Recall under a filter for far rows falls with the table's size
+- [W791](W791-recall-of-prompts-falls-with-the-size.md): The recall of prompts falls with the table's size
 - [W810](W810-the-other-kind-of-scene.md): A search that was filtered to the other kind of scene missed an episode
-- [W812](W812-a-look-from-a-far-kind.md): A closer look from a far kind of scene misses rows (**open**)
+- [W812](W812-a-look-from-a-far-kind.md): A closer look from a far kind of scene misses rows
 - [H730](H730-clips-by-example-are-slow.md): Clips by example are slow
 - [H790](H790-files-in-the-order-of-their-names.md): A fleet's files were indexed in the order of their names
+- [W870](W870-glimpses-without-a-closer-look.md): Brief glimpses were missed by searches that take no closer look
+- [W880](W880-many-stripes-stop-on-few-cells.md): Many stripes each stopped on too few cells
+- [W881](W881-cells-that-only-seem-to-match.md): Near cells that only seem to match end a list too early (**open**)
 
 ## Queries
 
@@ -395,11 +399,15 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H625](H625-work-past-the-deadline.md): Work and waits went on past the deadline
 - [H635](H635-since-compares-the-whole-table.md): After an alter or a large merge, `since` compared the whole table
 - [B652](B652-aggregates-over-joins-are-refused.md): Aggregates over joins are refused
-- [B653](B653-untrue-causes.md): Untrue causes (**open**)
-- [B657](B657-every-node-checks-a-joins-keys.md): Every node checks a joins keys (**open**)
+- [B653](B653-untrue-causes.md): Untrue causes
+- [B657](B657-every-node-checks-a-joins-keys.md): Every node checks a joins keys
 - [B750](B750-a-sound-file-was-called-corrupt.md): A sound file was called corrupt
-- [B766](B766-errors-without-a-stage-or-position.md): Errors that name no stage or position (**open**)
+- [B766](B766-errors-without-a-stage-or-position.md): Errors that name no stage or position
 - [H783](H783-repeated-aggregates-of-joins.md): Repeated aggregates of joined columns are slow
+- [B928](B928-since-refused-a-new-lists-elements.md): `since` refused the elements of a new list
+- [W920](W920-since-read-an-undone-column.md): `since` read a column that a restore had undone
+- [W921](W921-a-follower-kept-a-wrong-time.md): A follower kept the time of a fast clock
+- [W923](W923-lengths-lost-their-nanoseconds.md): Lengths of time lost their nanoseconds
 
 ## Repeats
 
@@ -427,6 +435,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B282](B282-a-node-that-is-behind-refuses-a-repeat.md): A node that is behind refuses a repeat
 - [W606](W606-repeats-with-flags.md): A repeat with flags gave other rows
 - [B650](B650-repeats-of-clips-by-example.md): Exported clips by example could not be repeated after a merge
+- [B926](B926-old-windows-do-not-repeat.md): Some exports of 0.6.0 do not repeat, and the error was untrue
 
 ## Indexing and clean-up
 
@@ -462,8 +471,9 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B178](B178-a-needless-read-holds-up-a-first-indexing.md): A needless read holds up a first indexing
 - [B191](B191-a-presumed-state-is-recorded.md): A presumed state was recorded, and voided the real one
 - [B210](B210-repairs-of-older-snapshots-paused-for-a-minute.md): Repairs of older snapshots paused for a minute
-- [H634](H634-a-repair-walks-the-history.md): A repair walks the history (**open**)
+- [H634](H634-a-repair-walks-the-history.md): A repair walks the history
 - [H769](H769-a-long-build-starts-again.md): A long build starts again at each expired file (**open**)
+- [B932](B932-verify-gives-no-report-for-a-damaged-log.md): `verify` gave no report for a damaged log
 
 ## Serving under load and faults
 
@@ -533,9 +543,11 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H627](H627-growth-moves-old-segments.md): Growth moves old segments (**open**)
 - [H628](H628-cold-queries-miss-the-target.md): Cold queries miss the target (**open**)
 - [H763](H763-survivors-of-many-deaths.md): Survivors fail queries after most nodes are killed
-- [B654](B654-a-node-without-peers-stays-ready.md): A node without peers stays ready (**open**)
+- [B654](B654-a-node-without-peers-stays-ready.md): A node without peers stays ready
 - [B656](B656-two-clients-one-series.md): Two clients one series
-- [B765](B765-a-killed-node-comes-back-cold.md): A killed node comes back with a cold disk (**open**)
+- [B765](B765-a-killed-node-comes-back-cold.md): A killed node comes back with a cold disk
+- [H890](H890-a-ration-that-nothing-earns.md): A ration that nothing earns
+- [H900](H900-a-lost-peer-is-forgotten.md): A node kept forgetting that a peer was lost
 
 ## Catalogs and stores
 
@@ -553,7 +565,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H90](H90-rotated-keys.md): A REST catalog's new keys were used only after five minutes
 - [H109](H109-a-deleted-bucket-stopped-other-tables.md): A deleted bucket stopped what did not need it
 - [H165](H165-a-deleted-earlier-bucket-stopped-the-index.md): A table whose earlier bucket was deleted got no index
-- [H166](H166-intermediates-that-only-libpq-checks.md): Some fit chains of a PostgreSQL server are refused (**open**)
+- [H166](H166-intermediates-that-only-libpq-checks.md): Some fit chains of a PostgreSQL server are refused
 - [B9](B9-redirects-metastores-and-keys.md): Redirects, a silent metastore, expired keys and slow discovery
 - [B10](B10-metastore-entry-grows.md): The metastore's entry grew for ever
 - [B16](B16-azure-deletes-not-retried.md): Deletes on Azure were never retried
@@ -568,8 +580,10 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B78](B78-two-first-writers-on-postgres.md): Two first writers on an empty PostgreSQL catalog failed
 - [B80](B80-a-pinned-authority-is-refused.md): A pinned server certificate with `CA:TRUE` was refused
 - [B158](B158-certificates-that-libpq-takes.md): `sslmode=require` refused certificates that libpq takes
-- [H761](H761-a-quiet-node-has-expired-keys.md): A quiet node has only expired keys when the catalog fails (**open**)
-- [B767](B767-vended-keys-capture-a-longer-name.md): Vended keys capture a folder with a longer name (**open**)
+- [H761](H761-a-quiet-node-has-expired-keys.md): A quiet node has only expired keys when the catalog fails
+- [B767](B767-vended-keys-capture-a-longer-name.md): Vended keys capture a folder with a longer name
+- [H922](H922-a-name-kept-its-former-tables-keys.md): A name kept the keys of its former table
+- [H931](H931-readers-lock-out-commands-on-google.md): On Google's store, a few cursors locked out commands
 
 ## Access and secrets
 
@@ -615,6 +629,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B189](B189-tokens-without-a-key-id-failed-after-a-rotation.md): Tokens without `kid` were refused after a rotation
 - [S610](S610-restore-accepts-a-folder-again.md): Restore accepts a folder again
 - [S614](S614-output-ignores-the-catalogs-store.md): `--output` ignored the catalog's store
+- [B927](B927-the-policies-reach-a-namespaces-indexes.md): The example policies reach all of a namespace's indexes
 
 ## The command line and the Python client
 
@@ -687,7 +702,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B261](B261-csv-changed-text.md): CSV could not give text as it is
 - [W604](W604-a-tag-read-as-a-time.md): A tag that was named after a day was read as a time
 - [W751](W751-a-batch-wrote-hits-for-groups.md): A batch wrote hits in place of its groups
-- [B651](B651-followers-end.md): Followers ended, or could not start (**open**)
+- [B651](B651-followers-end.md): Followers ended, or could not start
 - [B754](B754-a-follower-encoded-its-prompt-again.md): A follower encoded its prompt every second
 - [B755](B755-a-variant-was-saved-as-a-struct.md): `to_iceberg` saved a variant as a struct
 - [B756](B756-batch-key-refused-a-quoted-name.md): `--batch-key` refused a quoted name
@@ -712,6 +727,8 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B660](B660-controls-of-the-page.md): Controls of the web page could not work, and its errors marked the wrong box
 - [B752](B752-a-video-opened-at-another-time.md): The web page opened a video at another time
 - [B753](B753-signing-in-had-dead-ends.md): Signing in on the web page had two dead ends
+- [B925](B925-joined-values-outlasted-their-account.md): Joined values stayed on show for another account
+- [W924](W924-a-facet-bound-to-half-of-an-or.md): A click on a facet narrowed only half of an `OR`
 
 ## Recipes
 
@@ -778,4 +795,4 @@ The recipes that rewrote a table through PyIceberg [were deleted](../recipes.md)
 - [B400](B400-one-missed-row-failed-a-history.md): One missed row could fail a history (a fault of the tests)
 - [B521](B521-a-hold-of-a-second-needs-a-quick-machine.md): The upheavals' last step needed a quick machine (a fault of the test)
 - [B661](B661-eased-fault-tests.md): Eased fault tests (**open**)
-- [B662](B662-untrue-documents.md): Untrue documents (**open**)
+- [B662](B662-untrue-documents.md): Untrue documents
