@@ -39,6 +39,7 @@ These are single runs of 100 nodes that shared four cores, on 2,000 segments und
 | Now, with the trial below | 60 | 1 s | Refusals, after 0.5 s at the median | 0.7% failed |
 
 At 180 queries a second and without that trial, 124 were answered, with a median of 1.4 s, and all failures were refusals.
+The study's own script, with six cores in place of eight and 60 queries a second, still fails. Two zones then have one core each, and 3.7% of the queries failed after the kill, nearly all as refusals. It allows 2%.
 
 **Tried.** A turn's pace could [include the time until its task wakes](../../experiments/pace-of-turns.patch). That shortened the searches' waits from about 90 to 57 ms, at another rate. But 24 nodes without a zone then refused 14% in one run, at 86% of their caps. So it was not kept.
 
