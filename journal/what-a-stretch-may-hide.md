@@ -80,3 +80,8 @@ So these limits on work rose in `crates/corpus/tests/small.rs`. No bound on reca
 | `homes-30` | 172 to 226 | 1,290 to 2,200 | 6.0 to 7.5 |
 | `common-mean:l2:commits` | 174 to 205 | The same | 4.4 to 5.5 |
 | `concepts:dot:shuffled`, `blends:256`, three of `scenes`, `short-exposure:l2` and `short-flicker` | Up to 12% more | Up to 10% more | Up to 16% more |
+
+## On a fresh seed
+
+All 151 cases ran on seed 87001 with 500,000 rows, 20 queries a kind, and the rankers `directory` and `cheapest`. The mean of the 9,054 figures was 0.999.
+Two kinds were under 0.97: `like, other stations` on `views:l2:looks=lit` had 0.960, and a noisy row of a commit on `common-mean:l2:commits` had 0.965. With 300 and 200 queries they had 0.986 and 0.993, the same as before these changes.
