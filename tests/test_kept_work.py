@@ -6,7 +6,8 @@ import pytest
 from changes import writer
 from changes.checks import path_of
 from harness import Lake, Service, eventually, known_bug
-from harness.small import indexed, rows
+from harness.small import indexed, refusal, rows
+from pyiceberg.table.update import SetSnapshotRefUpdate
 
 # With few files in its memory, a planner leaves the manifests to tasks.
 PLANNERS = pytest.mark.parametrize(
@@ -151,3 +152,38 @@ def test_files_that_fail_halfway_have_each_row_once(lake, planner):
     service.catch_up(table)
     lake.store("faults", [])
     check(service, table)
+
+
+def test_a_file_whose_rows_come_back_may_be_missing_for_a_while(lake):
+    """H910."""
+    table = lake.create_table("db.frames", rows([0])[:0])
+    (file,) = files_of(table, 1, 40_000)
+    deletes = writer.position_deletes(table, file.file_path, [1, 2, 3])
+    writer.commit(table, [file, deletes])
+    service = serve(lake)
+    service.index(table, "--filter=id")
+    path, log = path_of(lake, file.file_path), service.folder / "indexer-0.log"
+    contents = path.read_bytes()
+    path.unlink()
+    writer.commit(table, remove=[deletes.file_path])
+    eventually(lambda: "cannot index" in log.read_text())
+    assert key_of(file) in log.read_text()
+    path.write_bytes(contents)
+    check(service, table)
+
+
+def test_a_hole_in_a_branch_is_not_taken_for_done(lake):
+    """H910. An outcome is kept for two minutes, so the wait must be shorter."""
+    service = serve(lake)
+    table = indexed(service, "db.frames", rows([-1]))
+    files = files_of(table, 8, 5000)
+    lake.store("faults", [failing(files[3])])
+    add, _ = writer.new_head(table.refresh(), files, (), is_fast=True)
+    head = add.snapshot.snapshot_id
+    branch = SetSnapshotRefUpdate(ref_name="audit", type="branch", snapshot_id=head)
+    table.catalog.commit_table(table, (), (add, branch))
+    eventually(lambda: "cannot index a snapshot" in (service.folder / "indexer-0.log").read_text())
+    lake.store("faults", [])
+    request = {"snapshot": {"ref": "audit"}, "count": True, "limit": 0}
+    eventually(lambda: not refusal(service, table, **request), timeout=100)
+    assert service.search(table, **request)["count"] == 40_001

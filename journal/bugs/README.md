@@ -474,6 +474,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [H634](H634-a-repair-walks-the-history.md): A repair walks the history
 - [H769](H769-a-long-build-starts-again.md): A long build starts again at each expired file (**open**)
 - [B932](B932-verify-gives-no-report-for-a-damaged-log.md): `verify` gave no report for a damaged log
+- [H910](H910-a-hole-outlasted-its-fault.md): A hole outlasted its fault
 
 ## Serving under load and faults
 

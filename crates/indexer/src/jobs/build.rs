@@ -119,7 +119,7 @@ impl Build {
                 read[file] = (live.len(), map);
             }
         }
-        built.holes = pass.finish()?;
+        built.holes = pass.finish(context)?;
         for draft in drafts {
             draft.finish(context, &files, &mut built).await?;
         }

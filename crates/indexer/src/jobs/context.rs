@@ -1,6 +1,6 @@
 //! What a running task reads and writes through.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ pub struct Context<'a> {
     /// For the parts of a build that can use several cores.
     pub pool: &'a ThreadPool,
     pub site: &'a Arc<Site>,
+    /// Whether it has gone past a file that it could not read.
+    pub has_holes: Cell<bool>,
     /// The tree whose centre new segments are offered.
     centred_on: Option<ObjectRef>,
     began_at: Instant,
@@ -52,7 +54,18 @@ impl<'a> Context<'a> {
     ) -> Result<Self> {
         let (table, projection) = (site.table(), shape.projection()?);
         let ((written, uploads), began_at) = (Default::default(), Instant::now());
-        Ok(Self { table, shape, projection, pool, site, centred_on, began_at, written, uploads })
+        Ok(Self {
+            has_holes: Cell::new(false),
+            table,
+            shape,
+            projection,
+            pool,
+            site,
+            centred_on,
+            began_at,
+            written,
+            uploads,
+        })
     }
 
     /// Starts to store an object. The upload goes on while the task computes.

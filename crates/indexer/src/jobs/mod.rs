@@ -60,7 +60,7 @@ use crate::plan::sizes;
 use crate::site::Site;
 
 /// Part of each task's name. It changes whenever a job's inputs or its value change their meaning.
-const REVISION: u32 = 1;
+const REVISION: u32 = 2;
 
 /// One core masks or matches this many rows in about half a second.
 const QUICK_MATCHED_ROWS: u64 = 2_000_000;
@@ -215,6 +215,8 @@ pub struct TaskOutcome {
     pub value: Bytes,
     /// The objects that it wrote.
     pub objects: Vec<ObjectRef>,
+    /// Whether it went past a file that it could not read, which another try may.
+    pub has_holes: bool,
 }
 
 impl Task {
@@ -346,7 +348,8 @@ impl Task {
                     }
                     Job::Recognise(recognise) => to_bytes(&recognise.run(&context).await?),
                 };
-                Ok(TaskOutcome { value: value.into(), objects: context.finish().await? })
+                let has_holes = context.has_holes.get();
+                Ok(TaskOutcome { value: value.into(), objects: context.finish().await?, has_holes })
             })
             .await
     }

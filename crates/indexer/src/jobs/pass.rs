@@ -102,7 +102,8 @@ impl<'a> Pass<'a> {
     }
 
     /// The files that it went past. If the store gave it none, another indexer may do better.
-    pub fn finish(self) -> Result<Holes> {
+    pub fn finish(self, context: &Context<'_>) -> Result<Holes> {
+        context.has_holes.update(|it| it || !self.holes.is_empty());
         match self.failure {
             Some((hole, _)) if !self.has_read_any => Err(hole.error()),
             _ => Ok(self.holes),

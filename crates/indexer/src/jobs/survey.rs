@@ -39,7 +39,7 @@ pub async fn run(context: &Context<'_>, pieces: Vec<FilePiece>) -> Result<(Vec<S
             read.push((&pieces[piece], live, fingerprints, map));
         }
     }
-    let (holes, maps) = (pass.finish()?, packer.finish(context).await?);
+    let (holes, maps) = (pass.finish(context)?, packer.finish(context).await?);
     let surveyed = read.into_iter().map(|(piece, live, fingerprints, map)| Surveyed {
         entry: FileEntry::new(
             &piece.file,

@@ -80,6 +80,10 @@ impl VersionDraft<'_> {
         arrivals: Vec<Surveyed>,
     ) -> Result<Vec<FilePiece>> {
         self.contents.gone_rows += records.values().map(|record| record.live).sum::<u64>();
+        // The files whose rows have come back may all be holes.
+        if arrivals.is_empty() && !records.is_empty() {
+            return self.move_rows(records, vec![Vec::new()], true).await;
+        }
         // Rows that have moved into a file that is also gone would be taken for lost by a second match.
         let is_new = |file: &Surveyed| !records.contains_key(&file.entry.file.location);
         let removed = match !arrivals.is_empty() && arrivals.iter().all(is_new) {

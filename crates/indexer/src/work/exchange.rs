@@ -441,13 +441,12 @@ impl TaskBatch {
         Ok(Some(outcome))
     }
 
-    /// An outcome from before this planner asked, unless its objects have been collected since.
+    /// An outcome from before this planner asked, unless it has holes or its objects have been collected since.
     async fn earlier_outcome(&self, name: TaskName) -> Result<Option<TaskOutcome>> {
         let site = &self.exchange.site;
         let _turn = self.exchange.requests.acquire().await;
-        let Some(Some(outcome)) = site.folder.get::<Reported>(WorkFile::Done(name)).await? else {
-            return Ok(None);
-        };
+        let reported = site.folder.get::<Reported>(WorkFile::Done(name)).await?;
+        let Some(outcome) = reported.flatten().filter(|it| !it.has_holes) else { return Ok(None) };
         let checks = stream::iter(outcome.objects.clone()).map(|object| site.holds(object));
         let is_whole =
             checks.buffer_unordered(PARALLEL_REQUESTS).try_all(async |held| held).await?;
