@@ -211,7 +211,7 @@ An entry whose code has been deleted says so under its title.
 | [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Earlier figures |
 | [billion-at-the-users-rates](billion-at-the-users-rates.md) | A billion rows at 800 queries and 200,000 new rows a second | Earlier figures |
 | [a-thousand-nodes](a-thousand-nodes.md) | 252 and 1,008 nodes at 800 queries a second | Current figures |
-| [billion-in-a-fleets-order](billion-in-a-fleets-order.md) | The same load on interleaved rows, with a copy in each zone | Current figures |
+| [billion-in-a-fleets-order](billion-in-a-fleets-order.md) | The same load on interleaved rows, with a copy in each zone | Earlier figures |
 | [billion-with-paced-copies](billion-with-paced-copies.md) | That run again, after the fixes that it led to | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |

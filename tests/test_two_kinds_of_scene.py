@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness import eventually, vectors
+from harness import eventually, known_bug, vectors
 from harness.recall import Ask, ExactSearch, unit
 
 pytestmark = pytest.mark.apart
@@ -102,3 +102,35 @@ def test_glimpses_beside_an_arm_that_moves_in_view(lake, service):
     asks = map(in_other_scenes, rng.integers(len(views), size=QUERIES))
     recall = mean_recall(lake, service, "arms", values, scene, asks)
     assert recall >= 0.95
+
+
+def test_faint_glimpses_beside_a_motion_of_many_joints(lake, service):
+    """Long vectors, in which another scene shows at a sixth for three frames."""
+    rng, count, scenes, width = np.random.default_rng(1), 4000, 60, 768
+
+    def drawn(*shape):
+        return rng.standard_normal((*shape, width), np.float32)
+
+    views, scene = 0.4 * drawn(scenes, 1), rng.integers(scenes, size=count)
+    frames = 0.01 * drawn(count, FRAMES).cumsum(axis=1)
+    frames += 0.02 * drawn(count, FRAMES)
+    frames += views[scene] + 0.08 * drawn(count, 1)
+    ramps = np.maximum(0, 1 - abs(np.linspace(0, 7, FRAMES)[:, None] - np.arange(8)))
+    ramps = np.float32(3 * ramps**2 - 2 * ramps**3)
+    frames += 0.04 * (ramps @ rng.standard_normal((count, 8, 24), np.float32)) @ drawn(24)
+    seen = 0.16 * moments(rng, share=0.05, width=1.5)[:count]
+    frames += seen * (views[rng.integers(scenes, size=count)] - frames)
+    frames *= unit((np.arange(width, dtype=np.float32) + 4) ** -0.5)
+    frames += 0.8 * unit(drawn())
+    values, scene = frames.reshape(-1, width), scene.repeat(FRAMES)
+
+    def in_other_scenes(own):
+        first, *more = rng.choice(np.flatnonzero(scene == own), 5, replace=False).tolist()
+        request = {"filter": f"scene <> {own}"}
+        return Ask(like=first, also_like=tuple(more), matches=scene != own, request=request)
+
+    asks = map(in_other_scenes, rng.integers(scenes, size=3 * QUERIES))
+    recall = mean_recall(lake, service, "supple", values, scene, asks)
+    # A fix must have the corpus's margin.
+    with known_bug("W950", "^AssertionError"):
+        assert recall >= 0.97

@@ -21,3 +21,5 @@ They come from a log of every call, while 8 of 24 capped nodes returned empty be
 - **The senders are loaded.** A node paces its chunks only at moments when calls wait 10 ms, and then at 256 MB/s for each core, whatever it really has.
 
 A trial allowed two store reads a second, and 16 MB/s from a sender whose mean call waited. Its p99 was 562 ms, in one run. It was not kept, since the first is a constant that suits only that store, and the second [recovers too late with two copies](../one-copy-a-zone.md#options-that-lost).
+
+**On [a billion rows](../billion-with-paced-copies.md#the-run) after these changes,** the refill took 342 s, and 23% of the queries failed in its first three minutes.

@@ -57,3 +57,5 @@ The median of 2.2 s was spent in the coordinators' lines, which held 7 to 50 que
 On 24 nodes with 2M rows whose survivors were 85% busy, no query failed with or without them, and the p99 was 610 to 810 ms either way. So the windows, which had fallen to 5 and now stay at 32, were not what made those queries late.
 
 **Test.** `h454_the_owners_in_all_zones_hold_the_stripes_and_share_their_work`.
+
+**On [a billion rows](../billion-with-paced-copies.md#the-run) after these changes,** 30% failed without a zone, nearly all by refusals of a few full nodes.

@@ -13,3 +13,5 @@
 **Still open.** The indexer does not learn when the owners have a merged segment. If they take longer than its notice, it is served cold. `test_a_merged_segment_is_served_only_once_an_owner_has_it` is expected to fail.
 
 **Tests.** `a_large_merge_waits_for_all_owners_and_for_the_directory_but_not_for_ever` in the indexer, and `copies_take_what_queries_leave_however_slow_the_cores_are_and_never_stop` in `crates/serving`.
+
+**On [a billion rows](../billion-with-paced-copies.md#the-run) after these changes,** the p99 fell to 709 ms, and 0.3% were refused.

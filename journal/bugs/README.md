@@ -340,6 +340,9 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W870](W870-glimpses-without-a-closer-look.md): Brief glimpses were missed by searches that take no closer look
 - [W880](W880-many-stripes-stop-on-few-cells.md): Many stripes each stopped on too few cells
 - [W881](W881-cells-that-only-seem-to-match.md): Near cells that only seem to match end a list too early (**open**)
+- [W950](W950-faint-glimpses-beside-a-complex-motion.md): Faint glimpses are missed beside a complex motion (**open**)
+- [H951](H951-plain-searches-scan-more-cells.md): Plain searches scan more cells, and more so on larger tables (**open**)
+- [H953](H953-a-search-doubled-nothing-for-ever.md): A search doubled a share of nothing for ever
 
 ## Queries
 
@@ -408,6 +411,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [W920](W920-since-read-an-undone-column.md): `since` read a column that a restore had undone
 - [W921](W921-a-follower-kept-a-wrong-time.md): A follower kept the time of a fast clock
 - [W923](W923-lengths-lost-their-nanoseconds.md): Lengths of time lost their nanoseconds
+- [B952](B952-hidden-cells-are-not-counted.md): `cells_scanned` leaves out the end of a closer look (**open**)
 
 ## Repeats
 

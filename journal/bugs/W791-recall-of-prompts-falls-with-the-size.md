@@ -17,3 +17,5 @@ The worst model, which has twelve times the real share of brief things, stays at
 **Wrong guesses.** An earlier trace at 45M rows cleared the groups, since nearly all are opened there. It blamed faint witnesses, but a search that misses mostly has no witness at all.
 
 **Tests.** `prompts_for_things_that_last_in_groups_that_are_not_opened` and `prompts_for_faint_things_among_long_vectors` in `crates/corpus/tests/small.rs`, which have 0.907 and 0.887 without the fixes.
+
+**On [a billion rows](../billion-with-paced-copies.md#the-run) after these changes,** prompts of 256 dimensions had 0.984 in 417 answers, as before the fix. No large real table of 768 dimensions has had it.

@@ -13,3 +13,5 @@ A small table was safe, since its least work is most of its groups. That share f
 **Gain and cost.** In [a model](../recall-at-any-size.md) of 1.2 billion rows, that kind went from 0.975 to 0.991, for 3% more entries and cells. With the least work of a far larger table it went from 0.897 to 0.989, for 14% more entries.
 
 **Test.** `near_groups_without_a_match_do_not_excuse_the_far_ones` in `crates/cells/tests/stopping.rs`.
+
+**On [a billion rows](../billion-with-paced-copies.md#the-run) after these changes,** the kind had 0.989 in 409 answers.

@@ -70,4 +70,4 @@ def test_an_approximate_fused_export_is_refused_after_a_rebuild(own_service, tmp
     path, _ = next(changed_exports(service, tmp_path, text="cup", rank="fusion"))
     shell = ["search", TABLE, f"--url={service.urls[0]}", f"--repeat={path}"]
     refused = service.lake.lakepin(*shell, check=False)
-    assert refused.returncode and "only with --exact" in refused.stderr
+    assert refused.returncode and "first made with --exact" in refused.stderr

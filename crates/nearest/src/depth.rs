@@ -98,7 +98,7 @@ impl ProbeDepth<'_> {
 
 /// Doubles a `first` share until it is enough, unless even all marks are not.
 pub(crate) fn least_share(first: f32, is_enough: impl Fn(f32) -> bool) -> Option<f32> {
-    let double = |share: &f32| (*share < 1.0).then(|| (2.0 * share).min(1.0));
+    let double = |share: &f32| (*share < 1.0).then(|| (2.0 * share).clamp(f32::EPSILON, 1.0));
     std::iter::successors(Some(first), double).find(|share| is_enough(*share))
 }
 
@@ -110,6 +110,13 @@ mod tests {
     use crate::{Census, Direction, Seed, TierReach};
 
     const FIRST: Shares = [0.0005; TIERS];
+
+    /// H953.
+    #[test]
+    fn a_share_of_nothing_grows_too() {
+        assert_eq!(least_share(0.0, |share| share > 0.2), Some(0.25));
+        assert_eq!(least_share(0.0, |_| false), None);
+    }
 
     /// The share of the bulk for a prompt whose last hit lies a `gap` before ordinary cells, among residuals of 0.3.
     /// Whitening makes the prompt so many `times` longer than it does those.
