@@ -11,3 +11,5 @@
 To keep it, the head's version would have to read that column of the whole table while commits wait. The first commit would then drop it again, so the refusal is the smaller harm. A version that is built in the background needs the second version of a head that [B45](B45-a-kept-head-refuses-its-decimal.md) lacks too.
 
 **Tests.** `test_a_reading_without_an_unreadable_column_outlasts_the_next_commit` and `test_the_snapshot_that_removes_an_unfit_file_has_its_column` in `tests/changes/test_lookalikes.py` fail without the fixes. `test_a_head_keeps_its_column_across_an_unseen_change_of_type` is expected to fail.
+
+**A model tester's find, which is open.** The need to build a snapshot again is noted only in the planner's memory. If the indexer restarts after the commit that removes the unfit file, `exact` on that snapshot goes on refusing the column. No test shows that.

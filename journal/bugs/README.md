@@ -712,6 +712,7 @@ Up to release 0.5.0, lakepin inferred the definition of an engine's tag. [Kept n
 - [B755](B755-a-variant-was-saved-as-a-struct.md): `to_iceberg` saved a variant as a struct
 - [B756](B756-batch-key-refused-a-quoted-name.md): `--batch-key` refused a quoted name
 - [B768](B768-verify-and-two-lengths.md): `verify` failed on a column with vectors of two lengths
+- [B954](B954-variants-lose-their-annotation.md): Parquet exports write a variant as a plain struct (**open**)
 
 ## The web page
 
